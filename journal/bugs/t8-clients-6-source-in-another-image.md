@@ -13,3 +13,7 @@ resumption compares the stored part with it.
 
 **Cost and limits.** Sources on NFS, ZFS and overlays, such as a container's root, are now read twice. The time was not measured. Two images of a
 trusted type are still confused if their change times were set to the same nonzero nanosecond.
+
+**Failed attempt** for that case. Only the content tells such files apart, so every resumption compared the stored part with the source. That detected the other image, but
+resuming the second half of 768 MiB read over 1,190 MiB of the source, and downloaded the first half. That is more than a new upload reads, and `test_interrupted_transfers_resume` failed.
+Any comparison must read the whole source. `test_resumed_upload_detects_an_image_with_equal_times` is the expected failure.

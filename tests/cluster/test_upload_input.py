@@ -115,12 +115,12 @@ def build_image(image_type, tree, marker):
     else:
         run_program("mkfs.ext4", "-d", tree, image, "16M")
         run_program("debugfs", "-w", "-R", "set_inode_field file ctime @1", image)
+    if image_type == "ext4_with_nanoseconds":
+        run_program("debugfs", "-w", "-R", "set_inode_field file ctime_extra 4", image)
     return image
 
 
-@pytest.mark.root
-@pytest.mark.parametrize("image_type", ["squashfs", "ext4"])
-def test_resumed_upload_detects_another_image(shared_cluster, directory, tmp_path, image_type):
+def resume_upload_from_another_image(shared_cluster, directory, tmp_path, image_type):
     old_image = build_image(image_type, tmp_path / "old", b"1")
     new_image = build_image(image_type, tmp_path / "new", b"2")
     with mount_file_system(tmp_path / "source", "-oloop,ro", old_image) as source:
@@ -131,8 +131,13 @@ def test_resumed_upload_detects_another_image(shared_cluster, directory, tmp_pat
         upload.wait()
 
     with mount_file_system(source, "-oloop,ro", new_image):
-        result = shared_cluster.try_command("put", source / "file", directory)
+        return shared_cluster.try_command("put", source / "file", directory)
 
+
+@pytest.mark.root
+@pytest.mark.parametrize("image_type", ["squashfs", "ext4"])
+def test_resumed_upload_detects_another_image(shared_cluster, directory, tmp_path, image_type):
+    result = resume_upload_from_another_image(shared_cluster, directory, tmp_path, image_type)
     assert result.returncode == 1 and b"changed during the upload" in result.stderr
 
 

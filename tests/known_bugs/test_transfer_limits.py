@@ -13,7 +13,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
 from mounts import open_descriptor
 from test_older_levels import start_released_cluster
-from test_upload_input import block_page_faults
+from test_upload_input import block_page_faults, resume_upload_from_another_image
 from traced_commands import TracedCommands
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
@@ -32,6 +32,13 @@ def test_download_without_exchange_keeps_a_newer_file(shared_cluster, directory,
         download.wait(COMMAND_TIMEOUT_SECONDS)
 
     check_promise(destination.read_bytes() == b"newer", "get replaced the newer local file")
+
+
+@pytest.mark.root
+def test_resumed_upload_detects_an_image_with_equal_times(shared_cluster, directory, tmp_path):
+    result = resume_upload_from_another_image(shared_cluster, directory, tmp_path,
+                                              "ext4_with_nanoseconds")
+    check_promise(result.returncode != 0, "put stored parts of the files of two images")
 
 
 def test_overwrite_under_masters_of_0_2_0_recreates_no_removed_path(cluster):
