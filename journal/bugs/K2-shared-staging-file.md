@@ -12,3 +12,6 @@ staging file of its own. Refusing the request would have blocked that `put` unti
 **Cost and limits.** At level 1, a repeated 0.1.0 `put` starts over, and the earlier upload uses quota until it expires or is aborted. A
 file that a 0.1.0 leader has published keeps the id that a suspended writer holds; its commit looks like any write by id, so that case
 remains.
+
+**Why no fix is possible.** The writer and the publishing leader both run 0.1.0, and that leader can also accept the late commit, so no code of this release need take part.
+A later leader cannot refuse the commit either: the state does not record which session staged the file, and a refusal of all writes by id would stop every client of 0.1.0.

@@ -10,6 +10,7 @@ A leader drops the new fields below level 3, where the clients still send the se
 `put -r` still sets the mode of a directory separately; a tree copy is not atomic, and also sets the modes of existing directories.
 
 **Still open** below level 3, whose log has no such command. A gateway cannot report success after a refused second step, because an evicted history refuses it too.
+Two commands leave a state between them, which any master can serve and a leader's failure can make final. Preparing the directory under another name and renaming it would show that name instead.
 
 **Tests.** `test_directory_attributes.py` and `AbsentPathTest.CreationWithAttributesChangesANewOrExistingDirectory`; `test_directory_key_at_level_2_appears_with_its_metadata` is an expected failure.
 

@@ -25,6 +25,7 @@ damaged, although a restart would have made the record unreadable.
 no check could find it. The writer now fills with `0xff`, which every release skips and a seal removes, so `audit` reports zeros after the last record.
 
 It still accepts them where an earlier release may have written them: up to the end of the file, after more than 32 KiB of records, in a chunk that was allocated below level 3.
+No check of the file can close that: it equals, byte for byte, an intact file of 0.2.0 with one record less and its padding, and `audit` has only the disk.
 A truncation between two records leaves no trace either, so `audit` says that it has not checked the length of open replicas.
 
 **Cost.** `audit` reads up to one more frame for each open replica, and can fail on a disk after a power cut until its replicas are sealed.

@@ -14,7 +14,7 @@ that is deposed after logging the change no longer reports a refusal.
 
 **Second fix.** If NEW was a member and OLD was misspelt, the command succeeded, because that is how a repetition looks. From feature level 3
 on, a member records its predecessor, and a repetition must name it. Checking the members in the command line first needs no stored field, but
-would fail the repetition after an unknown outcome.
+would fail the repetition after an unknown outcome. Below level 3 no fix is possible: once the log is compacted, the frozen membership is the same whichever master was replaced.
 
 **Test.** `MemberReplacerTest.RefusesAMemberAsTheNewMaster` and `ChangeInTheLogOfADeposedLeaderIsNotReportedAsRefused` failed before the
 fix. `MemberGroupTest.MasterOfAnotherGroupDoesNotBecomeAMember` covers the other form, and

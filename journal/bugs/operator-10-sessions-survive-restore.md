@@ -15,7 +15,9 @@ committed fails, and readers look their extents up again. No log command changed
 **Rejected and wrong guesses.** Raising every file version at the acceptance would need no new field, but versions must differ between
 files, and the frozen cluster already serves reads.
 
-**What remains.** A client of an earlier release ignores the history version and opens a new session.
+**What remains.** A client of an earlier release ignores the history version and opens a new session. No server can fix that. The client reads its cached extents without asking the masters, and its
+new session looks like that of a process that began after the restore, so the masters could only refuse all such clients, which an upgrade must serve.
+It also [never asks a follower to relay](repair-8-repeated-handovers.md).
 
 **Test.** `RestoreTest.WriterDoesNotContinueBehindLostBytes`, `OpenReaderDropsExtentsOfLostHistory` and
 `FreezeEndsSessionsAndKeepsTheReplicasOfTheirUploads`.

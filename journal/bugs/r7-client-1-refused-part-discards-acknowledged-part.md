@@ -11,3 +11,5 @@
 
 **Cost.** At level 1, as in 0.2.0, the part of a killed gateway holds its quota until another attempt succeeds or the upload ends (`part_of_a_killed_gateway_at_level_1_holds_no_quota`).
 A discard has no condition at that level.
+
+The discard without a fence was thus the failed attempt to free that quota. A killed gateway cannot be told from a paused one, which can finish its part between any check and the discard.

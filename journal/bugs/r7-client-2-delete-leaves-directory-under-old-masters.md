@@ -10,3 +10,6 @@
 **Test.** `test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object` failed before.
 
 **Cost.** One more query in that case. Under such masters a delete can again remove a new empty directory that replaces the one that it emptied.
+
+**Why no fix is possible.** The released leader removes whatever has the path when the request arrives, and a request can be delayed after any check of the gateway.
+So a gateway that removes can remove a newer entry, and one that does not leaves a key that nobody put.

@@ -15,3 +15,4 @@ refuses older versions, and so does level 3. The raise to level 3 also refuses t
 **Cost.** The memory for up to 65,536 more removals below level 3. Simultaneous puts of one such key repeat their attempts, as at level 3, and the creation of its directory is not batched.
 
 **What remains.** Masters of earlier releases give no version and check none (`abandoned_request_under_masters_of_0_2_0_undoes_no_later_one`).
+Their binaries cannot change, and the cause above shows that a gateway cannot make up for them.

@@ -22,3 +22,6 @@ the leader removed about 590 directories in 11 s. A batch delete of 1,000 keys i
 
 **What remains.** A master of an earlier release shows the directories (`listing_by_masters_of_0_2_0_has_only_keys_that_were_put`), and so does one that loads a snapshot from
 between the steps. After a gateway is killed, `DeleteBucket` can fail for those 10 s although the listing is empty.
+
+A gateway cannot hide them in place of a released master: between the two commands, that master gives the same answers for an emptied directory as for one that `mkdir` has made,
+which a listing must show.

@@ -17,3 +17,6 @@
 
 **What remains.** The date falls back once the predecessor leaves the trash (`purge_at_level_1_does_not_decrease_last_modified`). Nothing records a predecessor that was renamed
 or deleted with its directory, or an earlier modification time that is set in place.
+
+No complete fix exists. After the purge, the frozen state of the file equals that of one which never had a predecessor and must report its own time. A time in a master's
+memory would be lost at its restart, and the date would decrease then.
