@@ -7,6 +7,7 @@ import time
 import pytest
 
 from local_cluster import BINARY, MIB, generate_bytes, wait_until
+from replica_damage import overwrite_bytes
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_upgrade import get_release_binary
 
@@ -32,6 +33,22 @@ def seed_masters(cluster, backup_name):
 
 def restore_backup(cluster, backup_name):
     seed_masters(cluster, backup_name)
+    start_restored_cluster(cluster)
+
+
+def kill_follower(cluster):
+    leader = cluster.get_leader()
+    masters = cluster.get_nodes(role="master")
+    survivor = next(node for node in masters if node.name != leader.name)
+    cluster.signal_nodes(name=survivor.name)
+    return survivor
+
+
+def recover_masters(cluster, survivor):
+    masters = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    empty_data_directories(node for node in masters if node.name != survivor.name)
+    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
     start_restored_cluster(cluster)
 
 
@@ -119,20 +136,39 @@ def test_status_reports_a_lost_chunk_of_the_latest_backup(cluster):
 def test_survivor_that_was_down_beyond_the_trash_lifetime_keeps_a_compacted_file(cluster):
     cluster.start_nodes(*TOPOLOGY, settings={**SETTINGS, "trash.lifetime": "1s"})
     write_file_in_sparse_chunk(cluster)
-    leader = cluster.get_leader()
-    masters = cluster.get_nodes(role="master")
-    survivor = next(node for node in masters if node.name != leader.name)
-    cluster.signal_nodes(name=survivor.name)
+    survivor = kill_follower(cluster)
     compact_file(cluster)
     # Exceeds trash.lifetime and the time that a deletion takes.
     time.sleep(4)
 
-    cluster.stop_nodes()
-    empty_data_directories(node for node in masters if node.name != survivor.name)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
-    start_restored_cluster(cluster)
+    recover_masters(cluster, survivor)
 
     assert cluster.read_file("/file") == CONTENT
+
+
+@pytest.mark.upgrade
+def test_survivor_at_level_1_keeps_a_file_that_left_a_damaged_chunk(cluster):
+    cluster.program = [get_release_binary("0.1.0")]
+    cluster.start_nodes(*TOPOLOGY, settings={**SETTINGS, "scrub.period": "5s"})
+    cluster.program = [BINARY]
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    content = generate_bytes(MIB)
+    size = MIB * 3 // 4
+    cluster.write_file("/file", content)
+    cluster.run_command("truncate", "/file", f"--size={size}")
+    chunk_ids = get_chunk_ids(cluster, "/file")
+    replica_files = cluster.wait_for_sealed_replicas("/file", 0)
+    survivor = kill_follower(cluster)
+    for replica_file in replica_files:
+        overwrite_bytes(replica_file, replica_file.read_bytes().index(content[-32:]), bytes(32))
+    wait_until(lambda: get_chunk_ids(cluster, "/file") != chunk_ids)
+    # Exceeds the time that a deletion takes.
+    time.sleep(4)
+
+    recover_masters(cluster, survivor)
+
+    assert cluster.read_file("/file") == content[:size]
 
 
 def test_dead_server_is_removable_after_a_restore_only_after_a_new_backup(cluster):

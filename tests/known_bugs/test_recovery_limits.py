@@ -13,8 +13,7 @@ import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import (BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine,
-                           generate_bytes, wait_until)
-from replica_damage import overwrite_bytes
+                           wait_until)
 
 pytestmark = pytest.mark.known_bug
 
@@ -142,29 +141,6 @@ def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
 
     result = cluster.try_command("mkdir", "/directory", "--timeout=15s")
     check_promise(result.returncode != 0, "the superseded group acknowledged a mkdir")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_survivor_at_level_1_keeps_a_file_that_left_a_damaged_chunk(cluster):
-    start_upgraded_cluster(cluster, feature_level=1)
-    content = generate_bytes(MIB)
-    size = MIB * 3 // 4
-    cluster.write_file("/intact", content)
-    cluster.run_command("truncate", "/intact", f"--size={size}")
-    chunk_ids = get_chunk_ids(cluster, "/intact")
-    replica_files = cluster.wait_for_sealed_replicas("/intact", 0)
-    leader = cluster.get_leader()
-    survivor = next(node for node in cluster.get_nodes(role="master") if node.name != leader.name)
-    kill_nodes(cluster, name=survivor.name)
-    for replica_file in replica_files:
-        offset = replica_file.read_bytes().index(content[-32:])
-        overwrite_bytes(replica_file, offset, bytes(32))
-    wait_until(lambda: get_chunk_ids(cluster, "/intact") != chunk_ids)
-    wait_for_deletion(cluster, chunk_ids)
-
-    recover_from_survivor(cluster, survivor)
-
-    check_content(cluster, "/intact", content[:size])
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

@@ -75,7 +75,7 @@ def test_damaged_compacted_chunk_blocks_no_drain_while_a_master_is_down(cluster)
 def test_backup_at_level_2_unblocks_removal_after_a_master_restart(cluster):
     program = cluster.program
     cluster.program = [RELEASED_BINARIES[2]]
-    cluster.start_nodes(*TOPOLOGY)
+    cluster.start_nodes(*TOPOLOGY, settings={"paxos.snapshot_log_size": "1KiB"})
     cluster.program = program
     cluster.stop_nodes()
     cluster.start_nodes()
@@ -98,6 +98,9 @@ def test_backup_at_level_2_unblocks_removal_after_a_master_restart(cluster):
     (cluster.directory / "backup").unlink()
     cluster.run_command(*get_backup_command(cluster))
     cluster.run_command("drain", server_name)
+    # Otherwise the restarted masters would find the acceptance in the log.
+    for index in range(50):
+        cluster.run_command("mkdir", f"/{index:0250}")
 
     kill_nodes(cluster, role="master")
     cluster.start_nodes()

@@ -380,6 +380,30 @@ TEST_F(RestoreDataTest, CompactionAtLevel2WaitsForAMasterThatIsDown) {
   CompactLog();
 }
 
+TEST_F(RestoreDataTest, PurgeAtLevel2WaitsOnlyForAMasterThatMayHaveMissedACompaction) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartCluster(1);
+  const auto purge_and_count_replicas = [&] {
+    EXPECT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+    GetWorld().RunFor(2min);
+    return ListReplicas(SelectNodes()).size();
+  };
+  ServerNode& follower = StopFollower();
+  EXPECT_EQ(purge_and_count_replicas(), 0);
+
+  // A new leader does not know what the follower has stored.
+  ASSERT_OK(WriteFile("/data/file"));
+  ServerNode* leader = cluster_->FindLeader();
+  CutPower({leader});
+  StartNodes({leader});
+  GetWorld().RunFor(15s);
+  EXPECT_EQ(purge_and_count_replicas(), 3);
+
+  StartNodes({&follower});
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
+}
+
 TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {
   StartWithFragmentedLog();
   const std::set<std::string> replicas = ListReplicas(SelectNodes());

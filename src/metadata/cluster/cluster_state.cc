@@ -15,6 +15,7 @@ constexpr size_t kMaxOpenChunksPerSession = 4096;
 void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms,
                                 uint64_t time_uncertainty_ms) {
   log_index_ = log_index;
+  compaction_log_index_ = std::min(compaction_log_index_, log_index);
   time_unix_ms_ = time_unix_ms;
   latest_time_unix_ms_ = time_unix_ms + static_cast<int64_t>(time_uncertainty_ms);
 }
@@ -225,6 +226,7 @@ void ClusterState::ReleaseMemberHold(ChunkId chunk_id) {
 }
 
 void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
+  compaction_log_index_ = log_index_;
   backup_holds_.HoldChunk(chunk_id, epoch_start_unix_ms_);
   if (HasFeatureLevel(kFeatureLevel3)) {
     member_holds_.SetHold(chunk_id, {log_index_, latest_time_unix_ms_});

@@ -104,6 +104,10 @@ class ClusterState {
   // Adds both kinds of hold for a chunk that compaction has copied from.
   void HoldChunkForBackup(ChunkId chunk_id);
 
+  // An upper bound of the index of the last compaction. Snapshots lack it, so it differs among the
+  // masters, and no command may depend on it.
+  LogIndex GetCompactionLogIndex() const { return compaction_log_index_; }
+
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
 
@@ -228,6 +232,7 @@ class ClusterState {
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;
   BackupHolds backup_holds_;
   BackupHolds member_holds_;
+  LogIndex compaction_log_index_ = UINT64_MAX;
   std::vector<proto::RecordRestore> restores_;
   // One page for each disk.
   CopyOnWritePages<PendingDeletions> pending_deletions_;
