@@ -153,6 +153,23 @@ TEST_F(InterruptedCopyTest, KeepsNoPrefixOfAReplicaThatIsDeletedDuringItsRepair)
   EXPECT_EQ(CountTemporaryFiles(), 0);
 }
 
+TEST_F(InterruptedCopyTest, KeepsNoPrefixAfterADeletionOnADiskWithoutTheReplica) {
+  const auto request = StartJob(/*placement_index=*/11);
+  ASSERT_EQ(Await(Delete(third_, chunk_)), kOk);
+  ASSERT_EQ(CountTemporaryFiles(), 1);
+
+  CancelJob(request);
+  EXPECT_EQ(CountTemporaryFiles(), 0);
+}
+
+TEST_F(InterruptedCopyTest, KeepsThePrefixAfterTheDeletionOfAnEarlierPlacement) {
+  const auto request = StartJob(/*placement_index=*/11);
+  ASSERT_EQ(Await(Delete(third_, chunk_, /*deletion_index=*/10)), kOk);
+
+  CancelJob(request);
+  EXPECT_EQ(CountTemporaryFiles(), 1);
+}
+
 TEST_F(InterruptedCopyTest, PrefixWithOtherContentIsDiscardedAndIsNoDataLoss) {
   // A source serves a short replica without comparing it with the committed CRC.
   const TestChunk other = WriteChunk({&second_}, {chunk_.id, MakeChunk(kMiB / 2).data});

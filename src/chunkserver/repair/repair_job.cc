@@ -178,7 +178,10 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
     size.set_file_bytes(file_bytes);
   }
   // No attempt follows if an overlapping job has installed the chunk, or the replica was deleted.
-  if (disk_.store.FindGeneration(name.chunk_id) != initial_generation) temporary.records.clear();
+  if (disk_.store.FindGeneration(name.chunk_id) != initial_generation ||
+      disk_.store.FindDeletionIndex(name.chunk_id) > name.placement_index) {
+    temporary.records.clear();
+  }
   co_await disk_.interrupted_copies.KeepOrRemoveCopy(content, std::move(temporary));
   if (absl::IsDataLoss(status) && !sources.HasSkippedSource()) co_return status;
   co_return absl::UnavailableError(status.message());

@@ -84,6 +84,11 @@ class ReplicaStore {
   // Returns nullopt if the disk has no replica of the chunk.
   std::optional<uint64_t> FindGeneration(ChunkId chunk_id) const;
 
+  // Returns the highest log index of the recent deletions of the chunk.
+  std::optional<LogIndex> FindDeletionIndex(ChunkId chunk_id) {
+    return tombstones_.FindTombstone(chunk_id, runtime_.GetTime());
+  }
+
   // Returns a non-empty intact prefix of the range, and records damage as a finding.
   Task<absl::StatusOr<BlockRange>> ReadRange(std::shared_ptr<ReplicaFile> replica, uint64_t offset,
                                              uint64_t length, IoContext context);
