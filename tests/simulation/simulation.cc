@@ -22,6 +22,8 @@ constexpr Duration kAuditInterval = 3s;
 constexpr Duration kHealthReportDelay = 5s;
 // Bounds each phase that waits for the cluster after the faults have ended.
 constexpr Duration kRecoveryTimeout = 3min;
+// Bounds the deletions of a disk whose slowed operation ends too late for kRecoveryTimeout.
+constexpr Duration kLateDeletionTimeout = 20s;
 // Bounds the load phase of a scenario that requires a number of acknowledgements.
 constexpr Duration kLoadTimeout = 1h;
 // A durability audit reads whole chunks, so only some acknowledgements trigger one.
@@ -201,7 +203,8 @@ class Simulation {
     RETURN_IF_ERROR(CloseClient(client));
     // The replicas of a lost history are never deleted.
     if (is_history_replaced_) return absl::OkStatus();
-    return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty);
+    return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty,
+                            GetSlowdownEndTime() + kLateDeletionTimeout);
   }
 
   void ScheduleSavingOfMasterDisks() {
@@ -248,11 +251,21 @@ class Simulation {
     }
   }
 
+  // Returns the end of the chunkservers' last slowed operation.
+  TimePoint GetSlowdownEndTime() {
+    TimePoint end_time;
+    for (const ServerNode& node : cluster_.GetNodes()) {
+      if (node.is_master) continue;
+      for (const SimulatedDisk* disk : node.disks)
+        end_time = std::max(end_time, disk->GetSlowedOperationEndTime());
+    }
+    return end_time;
+  }
+
   // A slowed operation outlasts its fault. Reads may fail while three racks are lost, damaged or in
   // such an operation, and until the masters have heard of its end.
   TimePoint GetRequiredReadStartTime() {
     std::map<std::string, TimePoint> rack_end_times;
-    TimePoint last_end_time;
     for (const ServerNode& node : cluster_.GetNodes()) {
       if (node.is_master) continue;
       TimePoint& end_time = rack_end_times[node.host->GetRack()];
@@ -262,11 +275,10 @@ class Simulation {
       }
       for (const SimulatedDisk* disk : node.disks) {
         end_time = std::max(end_time, disk->GetSlowedOperationEndTime());
-        last_end_time = std::max(last_end_time, disk->GetSlowedOperationEndTime());
       }
     }
     const std::vector<TimePoint> end_times = SortEndTimes(rack_end_times);
-    return std::min(last_end_time, end_times.at(end_times.size() - kReplicaCount)) +
+    return std::min(GetSlowdownEndTime(), end_times.at(end_times.size() - kReplicaCount)) +
            kHealthReportDelay;
   }
 
@@ -404,8 +416,9 @@ class Simulation {
     return AddContext(*client.RunTask(result.TakeValue()), description);
   }
 
-  absl::Status WaitForCondition(absl::Status (InvariantChecker::*check)()) {
-    const TimePoint deadline = world_.GetTime() + kRecoveryTimeout;
+  absl::Status WaitForCondition(absl::Status (InvariantChecker::*check)(),
+                                TimePoint min_deadline = {}) {
+    const TimePoint deadline = std::max(min_deadline, world_.GetTime() + kRecoveryTimeout);
     while (true) {
       absl::Status status = (checker_.*check)();
       if (status.ok() || world_.GetTime() >= deadline || !context_.GetViolation().ok())
