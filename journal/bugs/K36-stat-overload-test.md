@@ -18,3 +18,5 @@ idle machine was available. One run of the present test, at a load average of 33
 
 The larger quota removes the spread, but the generator must then offer two million operations a second, and its refusals were late in eight of the nine. It was not adopted.
 The original limit on one flood runs as `one_flood_of_stat_keeps_its_goodput`, an expected failure that is not strict.
+
+The [product's part of the loss](ci-query-cost-under-overload.md) was fixed later. Ten single floods then had 93 to 111%, which is still too wide a spread for the original limit.

@@ -127,6 +127,28 @@ TEST_F(PaxosNodeTest, RequestsDoNotWaitForTheRoundTripsOfEarlierOnes) {
   }
 }
 
+TEST_F(PaxosNodeTest, MastersWithoutCpuTimeRequestNoAdditionalVotes) {
+  StartGroup(1);
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
+  ASSERT_OK(group_.WaitForReadIndex(follower));
+  // Suspends all masters as a CPU quota does, `read_duration` after the start of each read.
+  const auto count_sent_bytes = [&](Duration read_duration) {
+    const uint64_t& sent_bytes = follower.host.GetInterface().egress.transferred_bytes;
+    const uint64_t initial_bytes = sent_bytes;
+    for (int count = 0; count < 100; ++count) {
+      StartTask(follower.process->GetRuntime(), follower.node->WaitForReadIndex(kNoDeadline));
+      world_.RunFor(read_duration);
+      for (SimulatedMaster& master : group_.GetMasters()) master.process->Pause();
+      world_.RunFor(15ms);
+      for (SimulatedMaster& master : group_.GetMasters()) master.process->Resume();
+      world_.RunFor(10ms - read_duration);
+    }
+    return sent_bytes - initial_bytes;
+  };
+  const uint64_t uninterrupted_bytes = count_sent_bytes(5ms);
+  EXPECT_LT(count_sent_bytes(1us), uninterrupted_bytes * 11 / 10);
+}
+
 TEST_F(PaxosNodeTest, FollowerRefusesCommandsWithLeaderHint) {
   StartGroup(0);
   const absl::Status status = group_.Propose(*group_.GetFollowers()[0], "command").status();

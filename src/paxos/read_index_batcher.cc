@@ -22,6 +22,15 @@ CallOptions GetCallOptions(const CoreDriver& driver) {
           .lane = kConsensusLane};
 }
 
+// Returns true if the timer for `due_time` fired over `delay` late, in the first tick of a check.
+// This master then lacked CPU time, which says nothing about the voters, and further calls would
+// take more of it from the queries.
+bool IsDelayedLocally(const CoreDriver& driver, TimePoint start_time, TimePoint due_time,
+                      Duration delay) {
+  const TimePoint now = driver.GetRuntime().GetTime();
+  return now > due_time + delay && now < start_time + driver.GetTickInterval();
+}
+
 }  // namespace
 
 void ReadIndexBatcher::QuorumCheck::StoreVote(const std::string& name, wire::ReadVote vote) {
@@ -57,13 +66,20 @@ Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::GetReadIndex(TimePoint deadline
 }
 
 Task<> ReadIndexBatcher::RunBatchLoop() {
+  Runtime& runtime = driver_.GetRuntime();
   while (true) {
     co_await change_.WaitUntil(
         [this] { return next_check_ && running_checks_.size() < kMaxRunningCheckCount; });
     const std::shared_ptr<QuorumCheck> check =
         running_checks_.emplace_back(std::exchange(next_check_, nullptr));
-    driver_.GetRuntime().Spawn(RunCheck(check));
-    co_await check->completion.Wait(driver_.GetRuntime().GetTime() + kMaxBatchDelay);
+    runtime.Spawn(RunCheck(check));
+    const TimePoint start_time = runtime.GetTime();
+    TimePoint overlap_time;
+    do {
+      overlap_time = runtime.GetTime() + kMaxBatchDelay;
+      co_await check->completion.Wait(overlap_time);
+    } while (!check->is_complete &&
+             IsDelayedLocally(driver_, start_time, overlap_time, kMaxBatchDelay));
   }
 }
 
@@ -105,7 +121,8 @@ Task<absl::StatusOr<LogIndex>> ReadIndexBatcher::CheckQuorum(std::shared_ptr<Quo
          now >= start_time + driver_.GetOptions().settings.election_timeout)) {
       co_return driver_.MakeNotLeaderError();
     }
-    if (retrying_check_ && retrying_check_ != check && !retrying_check_->is_complete) {
+    if (IsDelayedLocally(driver_, start_time, retry_time, retry_delay) ||
+        (retrying_check_ && retrying_check_ != check && !retrying_check_->is_complete)) {
       retry_time = now + retry_delay;
       continue;
     }

@@ -16,7 +16,7 @@ pytestmark = [pytest.mark.known_bug, pytest.mark.root,
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_one_flood_of_stat_keeps_its_goodput(cluster, reference_cluster,  # noqa: F811
                                              control_groups):  # noqa: F811
-    """Not strict, because only about one flood in 60 misses the limit."""
+    """Not strict, because only a rare flood misses the limit."""
     generator_cores = confine_masters([cluster, reference_cluster], control_groups, "stat")
 
     report = run_benchmark(cluster, control_groups, "stat", generator_cores, reference_cluster)

@@ -16,6 +16,11 @@ constexpr Duration kMaxDeadlineDifference = 50ms;
 constexpr size_t kMaxUndelayedPendingCount = 1;
 constexpr Duration kMinDelay = 125us;
 constexpr size_t kMaxDoublingCount = 9;
+constexpr Duration kMaxDelay = kMinDelay * (1 << kMaxDoublingCount);
+
+// Such a batch of a combined backlog also waits for this part of the latest round trip. A master
+// with a long queue would otherwise spend its CPU time on many partly filled batches.
+constexpr int kDelaysPerRoundTrip = 4;
 
 // After this time without progress, a batch of a combined backlog waits for a multiple of that
 // time.
@@ -23,10 +28,12 @@ constexpr Duration kMinStallDuration = 50ms;
 constexpr int kDelayPerStallDuration = 4;
 constexpr Duration kMaxStallDelay = 2s;
 
-Duration ComputeDelay(size_t pending_count) {
+Duration ComputeDelay(size_t pending_count, Duration round_trip_time) {
   if (pending_count <= kMaxUndelayedPendingCount) return 0s;
-  return kMinDelay *
-         (1 << std::min(pending_count - kMaxUndelayedPendingCount - 1, kMaxDoublingCount));
+  const size_t doubling_count =
+      std::min(pending_count - kMaxUndelayedPendingCount - 1, kMaxDoublingCount);
+  return std::clamp<Duration>(round_trip_time / kDelaysPerRoundTrip,
+                              kMinDelay * (1 << doubling_count), kMaxDelay);
 }
 
 }  // namespace
@@ -55,7 +62,7 @@ std::shared_ptr<RequestBatcher::Batch> RequestBatcher::SelectBatch(
 Task<> RequestBatcher::SendBatch(std::shared_ptr<Batch> batch) {
   const TimePoint start_time = runtime_.GetTime();
   while (batch == open_batch_) {
-    Duration delay = ComputeDelay(pending_batch_count_);
+    Duration delay = ComputeDelay(pending_batch_count_, round_trip_time_);
     if (const Duration stall = start_time - progress_time_;
         combines_backlog_ && pending_batch_count_ > 0 && stall >= kMinStallDuration) {
       delay = std::min({kDelayPerStallDuration * stall, kMaxStallDelay,
@@ -67,11 +74,13 @@ Task<> RequestBatcher::SendBatch(std::shared_ptr<Batch> batch) {
   }
   co_await credits_.WaitForCredit(*batch->options.deadline);
   if (batch == open_batch_) open_batch_.reset();
-  if (pending_batch_count_++ == 0) progress_time_ = runtime_.GetTime();
+  const TimePoint call_time = runtime_.GetTime();
+  if (pending_batch_count_++ == 0) progress_time_ = call_time;
   batch->response = co_await sender_(std::move(batch->request), batch->options,
                                      credits_.TakeCredits(batch->request_count));
   --pending_batch_count_;
   progress_time_ = runtime_.GetTime();
+  if (combines_backlog_) round_trip_time_ = progress_time_ - call_time;
   if (batch->response.ok()) {
     batch->responses =
         SplitBatch(batch->response->responses()).value_or(std::vector<std::string_view>());

@@ -80,6 +80,8 @@ class RequestBatcher {
   size_t pending_batch_count_ = 0;
   // The latest completion, or start of a batch while none was pending.
   TimePoint progress_time_;
+  // Of the batch that completed last. Zero without `combines_backlog_`.
+  Duration round_trip_time_{};
   // Notified when a batch completes, or when the open one is replaced.
   ConditionVariable change_;
 };
