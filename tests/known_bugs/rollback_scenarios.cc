@@ -3,6 +3,7 @@
 
 #include "runtime/synchronization.h"
 #include "simulation/restore_fixture.h"
+#include "simulation/unchosen_commit_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -56,6 +57,29 @@ TEST_F(RollbackScenario, RecoveryFromALeaderThatMissedARefusal) {
   const absl::Status status = client_.RunTask(client_.core->GetFileInfo("/data/file")).status();
   ASSERT_TRUE(status.ok() || absl::IsNotFound(status)) << status;
   RecordProperty("applied_count", status.ok() ? 0 : 1);
+}
+
+using UnchosenCommitScenario = UnchosenCommitTest;
+
+TEST_F(UnchosenCommitScenario, RecoveryAfterThePurgeOfASharedChunk) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/purged", "text"));
+  StoreUnchosenWrite("/data/file", 0);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/purged", {.purge = true})));
+  GetWorld().RunFor(2min);
+  RecoverFrom(*survivor_);
+  RecordProperty("lost_count", client_.RunTask(client_.core->ReadFile("/data/file")).ok() ? 0 : 1);
+}
+
+TEST_F(UnchosenCommitScenario, RecoveryAfterAllReplicasHaveMoved) {
+  StartWithUnchosenWrite(0);
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/file")).value();
+  for (const auto& replica : layout.extents.front().replicas) ASSERT_OK(Drain(replica.server_name));
+  GetWorld().RunFor(3min);
+  RecoverFrom(*survivor_);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(1min);
+  RecordProperty("lost_count", client_.RunTask(client_.core->ReadFile("/file")).ok() ? 0 : 1);
 }
 
 }  // namespace

@@ -112,6 +112,13 @@ def test_recovery_applies_no_refused_request(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+@pytest.mark.parametrize("trigger", ["ThePurgeOfASharedChunk", "AllReplicasHaveMoved"])
+def test_recovery_finds_the_bytes_of_an_unchosen_commit(measure_scenario, trigger):
+    lost_count = measure_scenario(f"RecoveryAfter{trigger}", "lost_count")
+    check_promise(lost_count == 0, "an acknowledged file is unreadable after the recovery")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
     count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
     check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")

@@ -10,6 +10,17 @@
 namespace rackfs {
 namespace {
 
+// After a failed flush, only what the device returns counts.
+bool IsSynced(const ReplicaFile& replica) {
+  return replica.is_synced &&
+         replica.device.CheckFlushesSince(replica.initial_failed_flush_count).ok();
+}
+
+Task<absl::StatusOr<std::shared_ptr<File>>> OpenWritableFile(const ReplicaFile& replica) {
+  const ReplicaName name{.chunk_id = replica.chunk_id};
+  co_return co_await replica.device.OpenFile(name.FormatPath(), OpenMode::kReadWrite);
+}
+
 // An earlier process may have written data that never reached the device, so this syncs `file` and
 // then reads the data back.
 Task<absl::Status> CheckDeviceContent(const ReplicaFile& replica, File& file,
@@ -70,12 +81,18 @@ Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& repli
   co_return committed;
 }
 
+Task<absl::Status> CheckReplicaFile(const ReplicaFile& replica,
+                                    const proto::ChunkSummary& committed) {
+  CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
+  if (IsSynced(replica)) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await OpenWritableFile(replica));
+  co_return co_await CheckDeviceContent(replica, *file, committed);
+}
+
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed) {
   Device& device = replica.device;
   CO_RETURN_IF_ERROR(co_await CheckStoredChecksums(replica, committed));
-  // After a failed flush, only what the device returns counts.
-  const bool is_synced =
-      replica.is_synced && device.CheckFlushesSince(replica.initial_failed_flush_count).ok();
+  const bool is_synced = IsSynced(replica);
   // The index was written together with the last record, which is durable if it is committed.
   if (is_synced && replica.trailer == Trailer::kIndex &&
       committed.length() == replica.index.GetChunkEnd()) {
@@ -87,8 +104,7 @@ Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSumma
   }
   std::shared_ptr<File> file = replica.file;
   if (!is_synced) {
-    const ReplicaName name{.chunk_id = replica.chunk_id};
-    CO_ASSIGN_OR_RETURN(file, co_await device.OpenFile(name.FormatPath(), OpenMode::kReadWrite));
+    CO_ASSIGN_OR_RETURN(file, co_await OpenWritableFile(replica));
     CO_RETURN_IF_ERROR(co_await CheckDeviceContent(replica, *file, committed));
   }
 

@@ -23,8 +23,12 @@ Task<absl::StatusOr<proto::ChunkSummary>> AddLaterBytes(const ReplicaFile& repli
                                                         IoPriority priority);
 
 // Checks an unsealed replica, which must have no write in flight, against its committed prefix.
-// Then discards the records beyond that prefix, appends the index and syncs the file. Returns
-// DataLoss, and changes nothing, if the replica does not hold the prefix. May be repeated.
+Task<absl::Status> CheckReplicaFile(const ReplicaFile& replica,
+                                    const proto::ChunkSummary& committed);
+
+// Like CheckReplicaFile(), but then discards the records beyond that prefix, appends the index and
+// syncs the file. Returns DataLoss, and changes nothing, if the replica does not hold the prefix.
+// May be repeated.
 Task<absl::Status> SealReplicaFile(ReplicaFile& replica, const proto::ChunkSummary& committed);
 
 }  // namespace rackfs

@@ -165,7 +165,7 @@ bool ReplicaStore::IsCurrent(const ReplicaFile& replica) const {
   return entry != inventory_.end() && entry->second.generation == replica.generation;
 }
 
-Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
+Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed, bool keeps_open) {
   const ChunkId chunk_id = committed.chunk_id();
   const ChunkLock lock = co_await LockChunk(chunk_id);
   co_await StopWriter(chunk_id, "sealed");
@@ -186,6 +186,11 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
     co_return absl::DataLossError(absl::StrFormat(
         "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
         chunk_id, committed.length(), name.length));
+  }
+  if (keeps_open && !committed.keeps_later_bytes() && replica->length > committed.length()) {
+    const absl::Status status = report_bad_sectors(co_await CheckReplicaFile(*replica, committed));
+    if (!status.ok()) readable_replicas_.Erase(chunk_id);
+    co_return status;
   }
   CO_ASSIGN_OR_RETURN(committed, co_await AddLaterBytes(*replica, committed, IoPriority::kClient));
   const ReplicaName sealed_name{

@@ -9,6 +9,7 @@
 #include "master/control/background_queue.h"
 #include "master/control/control_settings.h"
 #include "master/control/inventory/deletion_delay_tracker.h"
+#include "master/control/inventory/unchosen_commits.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
 #include "master/control/placement/disk_catalog.h"
@@ -51,12 +52,14 @@ class LeaderContext : public ControlEnvironment {
   LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
       : ControlEnvironment(environment),
         leadership_(leadership),
+        unchosen_commits_(master, leadership),
         tasks_(runtime),
         catalog_(bandwidths) {}
 
   // Once false, it stays false.
   bool IsActive() const;
   const Leadership& GetLeadership() const { return leadership_; }
+  const UnchosenCommits& GetUnchosenCommits() const { return unchosen_commits_; }
 
   // True while the masters are known or suspected to have been rolled back.
   bool IsFrozen() const { return is_freezing_ || !GetState().GetFreezeReason().empty(); }
@@ -152,6 +155,7 @@ class LeaderContext : public ControlEnvironment {
   proto::LeaderStamp CreateStamp() const;
 
   const Leadership leadership_;
+  const UnchosenCommits unchosen_commits_;
   mutable bool has_ended_ = false;
   bool is_freezing_ = false;
   TaskGroup tasks_;

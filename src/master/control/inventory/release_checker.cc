@@ -27,6 +27,7 @@ bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                      const PendingDeletion& deletion) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
     if (MayMasterLackCompaction(context_, deletion)) return false;
+    if (context_.GetUnchosenCommits().MayReferenceReplica(chunk_id, deletion)) return false;
     // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     const ClusterState& state = context_.GetState();
     return state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
