@@ -43,6 +43,25 @@ def test_directory_appears_with_its_mode(mount, other_mount):
     assert collect_initial_modes(mount, other_mount) == {0o700}
 
 
+def test_uploaded_directories_appear_with_their_modes(shared_cluster, directory, mount, tmp_path):
+    paths = [tmp_path.joinpath("tree", *["child"] * depth) for depth in range(20)]
+    for path in paths:
+        path.mkdir(0o700)
+        (path / "file").touch()
+    modes = set()
+    for name in map(str, range(10)):
+        with shared_cluster.start_command("put", "-r", paths[0], f"{directory}/{name}") as upload:
+            for path in paths:
+                copy = mount / name / path.relative_to(paths[0])
+                while upload.poll() is None:
+                    with contextlib.suppress(FileNotFoundError):
+                        modes.add(stat.S_IMODE(copy.stat().st_mode))
+                        break
+                modes.add(stat.S_IMODE(copy.stat().st_mode))
+        assert upload.returncode == 0
+    assert modes == {0o700}
+
+
 def test_directory_key_appears_with_its_metadata(gateway, bucket):
     assert collect_initial_metadata(gateway, bucket) == {"value"}
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <ranges>
 #include <semaphore>
@@ -62,6 +63,13 @@ absl::StatusOr<struct stat> GetLocalAttributes(const std::string& path, bool der
   return attributes;
 }
 
+absl::StatusOr<Attributes> ReadDirectoryAttributes(const std::string& local_path) {
+  ASSIGN_OR_RETURN(const struct stat source, GetLocalAttributes(local_path, /*dereference=*/true));
+  Attributes attributes;
+  SetModeAttribute(source.st_mode, attributes);
+  return attributes;
+}
+
 // Makes a local file or directory durable, with the mode and the time of `source` if that is set.
 absl::Status SyncLocalEntry(const std::string& path, const std::optional<FileInfo>& source) {
   ASSIGN_OR_RETURN(const FileDescriptor entry, OpenLocalFile(path, O_RDONLY));
@@ -86,13 +94,23 @@ class TreeCopier {
   // An existing root keeps its mode. It gets the time, because this may be a continuation.
   absl::Status UploadEntries(const FileInfo& remote_root, bool is_new) {
     RETURN_IF_ERROR(AddRemoteDirectory("", remote_root, /*copies_mode=*/is_new));
-    for (const auto& entry : fs::recursive_directory_iterator(transfer_.local_directory)) {
+    // Indexed by depth. An entry waits for its parent, which it would create without a mode. Jobs
+    // start in order, and the destruction of a job makes its future ready.
+    std::vector<std::shared_future<void>> ancestor_jobs;
+    for (fs::recursive_directory_iterator iterator(transfer_.local_directory);
+         iterator != fs::end(iterator); ++iterator) {
+      const fs::directory_entry& entry = *iterator;
       const std::string path = entry.path().lexically_relative(transfer_.local_directory);
       const bool is_directory = !entry.is_symlink() && entry.is_directory();
       const fs::file_status status = GetLocalStatus(entry, transfer_);
       std::error_code error;
       const uint64_t size = fs::is_regular_file(status) ? entry.file_size(error) : 0;
-      RETURN_IF_ERROR(AddJob(size, [=, this] {
+      ancestor_jobs.resize(iterator.depth() + 1);
+      const std::shared_future<void> parent_job = ancestor_jobs.back();
+      auto completion = std::make_shared<std::promise<void>>();
+      ancestor_jobs.push_back(completion->get_future().share());
+      RETURN_IF_ERROR(AddJob(size, [=, this, completion = std::move(completion)] {
+        if (parent_job.valid()) parent_job.wait();
         return is_directory ? CreateRemoteDirectory(path) : UploadFile(path, status);
       }));
     }
@@ -181,12 +199,14 @@ class TreeCopier {
   }
 
   absl::Status CreateRemoteDirectory(const std::string& path) {
+    CreateDirectoryOptions options{.create_parents = true};
+    ASSIGN_OR_RETURN(options.attributes, ReadDirectoryAttributes(GetLocalPath(path)));
     ASSIGN_OR_RETURN(const FileInfo directory,
-                     client_.CreateDirectory(GetRemotePath(path), {.create_parents = true}).Get());
+                     client_.CreateDirectory(GetRemotePath(path), options).Get());
     return AddRemoteDirectory(path, directory, /*copies_mode=*/true);
   }
 
-  // Copies the mode now, and the modification time in Finish().
+  // Copies the mode, which a creation ignores below feature level 3. Finish() copies the time.
   absl::Status AddRemoteDirectory(const std::string& path, const FileInfo& directory,
                                   bool copies_mode) {
     ASSIGN_OR_RETURN(const struct stat attributes,
@@ -348,7 +368,11 @@ absl::Status UploadTree(Client& client, const TreeTransfer& transfer) {
     return absl::FailedPreconditionError(
         absl::StrFormat("cannot copy a directory onto the file %s", transfer.remote_directory));
   }
-  auto root = client.CreateDirectory(transfer.remote_directory, {transfer.create_parents}).Get();
+  CreateDirectoryOptions options{.create_parents = transfer.create_parents};
+  if (is_new) {
+    ASSIGN_OR_RETURN(options.attributes, ReadDirectoryAttributes(transfer.local_directory));
+  }
+  auto root = client.CreateDirectory(transfer.remote_directory, options).Get();
   const bool is_created = is_new && root.ok();
   if (absl::IsAlreadyExists(root.status()))
     root = client.GetFileInfo(transfer.remote_directory).Get();
