@@ -15,6 +15,7 @@ machine, 550 directories with 2,000 small files took 1.04 to 1.30 s before and 1
 **Still open** below level 3, whose log has no such command. A gateway cannot report success after a refused second step, because an evicted history refuses it too.
 Two commands leave a state between them, which any master can serve and a leader's failure can make final. Preparing the directory under another name and renaming it would show that name instead.
 
-**Tests.** `test_directory_attributes.py` and `AbsentPathTest.CreationWithAttributesChangesANewOrExistingDirectory`; `test_directory_key_at_level_2_appears_with_its_metadata` is an expected failure.
+**Tests.** `test_directory_attributes.py` and `AbsentPathTest.CreationWithAttributesChangesANewOrExistingDirectory`; `test_directory_key_at_level_2_appears_with_its_metadata` and
+`test_directory_at_level_2_appears_with_its_mode` are expected failures.
 
 **Cost.** Two fields of level 3. A creation with attributes is not batched, like the update that it replaces.

@@ -13,3 +13,4 @@
 
 **Why no fix is possible.** The released leader removes whatever has the path when the request arrives, and a request can be delayed after any check of the gateway.
 So a gateway that removes can remove a newer entry, and one that does not leaves a key that nobody put.
+The expected failure `test_delete_keeps_a_later_directory_after_a_failover_from_0_2_0` shows that removal if an upgraded leader takes over during the delete.

@@ -6,10 +6,11 @@ import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import MIB, wait_until
-from s3_gateway import Gateway
+from mounts import pause_process
+from s3_gateway import Gateway, read_response
 from test_older_levels import (list_directory_keys_during_deletes, start_released_cluster,
                                start_upgraded_cluster)
-from test_s3_interleavings import recreate_directory_during_delete
+from test_s3_interleavings import advance_until, recreate_directory_during_delete, upgrade_followers
 from test_s3_races import count_undone_requests
 
 pytestmark = pytest.mark.known_bug
@@ -81,3 +82,21 @@ def test_delete_under_masters_of_0_2_0_keeps_a_later_directory(cluster):
     start_released_cluster(cluster, "0.2.0")
     check_promise(recreate_directory_during_delete(cluster) == ["directory"],
                   "the delete removed a directory that was made after it had emptied another")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_delete_keeps_a_later_directory_after_a_failover_from_0_2_0(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    upgrade_followers(cluster)
+    with Gateway(cluster) as gateway:
+        assert gateway.send_request("PUT", "/bucket/directory/key", b"")[0] == 200
+        with pause_process(gateway.process):
+            connection = gateway.start_request("DELETE", "/bucket/directory/key")
+            advance_until(cluster, lambda: cluster.get_report("trash", "list", "/bucket"), gateway)
+            cluster.signal_nodes(name=cluster.get_leader().name)
+            # The new leader can already have pruned the directory.
+            cluster.try_command("rm", "-r", "/bucket/directory")
+            cluster.run_command("mkdir", "/bucket/directory")
+        assert read_response(connection)[0] == 204
+    check_promise(cluster.list_names("/bucket") == ["directory"],
+                  "the delete removed a directory that was made after the failover")
