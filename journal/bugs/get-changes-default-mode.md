@@ -6,8 +6,12 @@
 
 **Fix.** The mount stores the mode of every new file.
 
-**Still open** for directories, and not attempted. A stored 0755 would need a second mutation for every `mkdir` below level 3, with [its race](directory-precedes-its-attributes.md),
+**Still open** for directories. A stored 0755 would need a second mutation for every `mkdir` below level 3, with [its race](directory-precedes-its-attributes.md),
 and would keep S3 deletes from pruning the directory. Assuming the mount's defaults in `get` would make entries without a mode public despite a umask of 077.
+
+**Failed attempt.** The mount sent 0755 with the creation, and omitted the second mutation for that mode. The expected failure then passed at level 3. But after `mkdir d; touch d/f` on the mount
+and an S3 delete of `d/f`, the bucket listed the key `d/`, which nobody had put; without the change it was empty. It was withdrawn. By the code, each such `mkdir` also loses batching and takes an entry
+of the removal history that protects `put --overwrite`. Pruning despite a stored 0755 was not built: the log would have to interpret that attribute, and would also remove the directories of `put -r`.
 
 **Tests.** `test_get_preserves_the_default_mode_of_a_mount`; `test_get_preserves_the_default_mode_of_mkdir` is an expected failure.
 

@@ -11,3 +11,13 @@ gives exit status 1. Continuing with fewer threads was rejected: they have alrea
 
 **Limit.** A process that runs out of memory still ends with a signal. With an address space of 600 to 800 MiB, all 64 stacks fit, and a copy of 100 files then got SIGSEGV
 inside jemalloc. With 1,000 MiB it succeeded.
+
+**Failed attempt.** A `std::set_new_handler` handler called `_exit(1)`. Each variant ran once at 22 limits from 560 to 980 MiB:
+
+| Runs that ended with a signal | Without the handler | With it |
+|---|---|---|
+| Default allocator settings | 14 (SIGSEGV) | 13 (SIGSEGV) |
+| `MALLOC_CONF=narenas:1,tcache:false` | 1 (SIGABRT) | 0 |
+
+The handler alone does not prevent the crash, and was withdrawn. Those settings would apply to the servers too, whose threads would share one arena without caches. That cost was not measured, and the two
+settings were not tried separately. `test_tree_copy_without_memory_has_an_exit_status` is an expected failure.
