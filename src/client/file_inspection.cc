@@ -97,7 +97,8 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
     return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};
   };
   // A damaged replica, or one on an unhealthy disk, may still be intact in part.
-  if (replica.state != "good" && replica.state != "damaged" && replica.state != "unhealthy") {
+  const bool is_unreliable = replica.state == "unhealthy" || replica.state == "suspect";
+  if (replica.state != "good" && replica.state != "damaged" && !is_unreliable) {
     co_return PartCheck{{make_problem(part.range, replica.state)}};
   }
   const uint64_t chunk_offset = GetChunkOffset(part);
@@ -133,15 +134,15 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
         make_problem({part.range.offset + start - chunk_offset, end - start}, "damaged"));
   }
   // These ranges are empty, because all bytes may still be readable.
-  if (replica.state == "unhealthy")
-    problems.push_back(make_problem({part.range.offset, 0}, replica.state));
+  if (is_unreliable) problems.push_back(make_problem({part.range.offset, 0}, replica.state));
   if (response->has_damaged_metadata()) {
     problems.push_back(make_problem({part.range.offset, 0}, "damaged record header or index"));
   }
   co_return PartCheck{std::move(problems)};
 }
 
-Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
+Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool verify_data,
+                              bool asks_suspect_replicas) {
   PartCheck check;
   std::vector<ReplicaProblem>& problems = check.problems;
   std::vector<Task<PartCheck>> verifications;
@@ -149,7 +150,8 @@ Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verif
     const proto::ReplicaLocation& replica = part.extent->replicas(index);
     const ReplicaInfo info = DecodeReplicaInfo(replica);
     // Masters that have lost history cannot vouch for a replica that they record as good.
-    if (verify_data || (info.state == "good" && replica.is_suspect())) {
+    const bool is_unconfirmed = info.state == "good" && replica.is_suspect();
+    if (info.state == "suspect" ? asks_suspect_replicas : verify_data || is_unconfirmed) {
       verifications.push_back(VerifyReplica(context, part, index, verify_data));
     } else if (info.state != "good") {
       problems.push_back({part.range, part.extent->extent().chunk_id(), info, info.state});
@@ -184,7 +186,8 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       };
       if (std::ranges::any_of(problems, covers_range)) continue;
       is_readable = true;
-      if (!replica.is_disk_unhealthy()) racks.insert(replica.rack());
+      if (!replica.is_disk_unhealthy() && replica.state() != "suspect")
+        racks.insert(replica.rack());
     }
     if (racks.size() < kReplicaCount) {
       AppendRange({start, end - start},
@@ -192,6 +195,20 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
     }
     start = end;
   }
+}
+
+// The server of a suspect replica may be silent, so it is asked only if a range would count as
+// lost.
+Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
+  const PartCheck result =
+      co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/false);
+  FileCheck check;
+  ClassifyRanges(part, result.problems, check);
+  if (check.lost_ranges.empty() ||
+      std::ranges::count(part.extent->replicas(), "suspect", &proto::ReplicaLocation::state) == 0) {
+    co_return result;
+  }
+  co_return co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/true);
 }
 
 // Returns the missing answer of a part if it is a refusal, or if a range would count as lost.

@@ -146,5 +146,28 @@ TEST_F(FileInspectionTest, CheckReportsReplicasOnADiskWhoseInventoryIsUnknown) {
   EXPECT_EQ(check.problems.at(0).replica.server_name, replica.server_name);
 }
 
+TEST_F(FileInspectionTest, SuspectReplicasAreAskedBeforeARangeCountsAsLost) {
+  const ServerNode* leader = cluster_.FindLeader();
+  for (const ServerNode& master : cluster_.GetNodes()) {
+    for (const ServerNode& server : cluster_.GetNodes()) {
+      if (!master.is_master || &master == leader || server.is_master) continue;
+      world_.GetNetwork().Partition({master.GetName()}, {server.GetName()});
+    }
+  }
+  world_.RunFor(10s);
+  ASSERT_EQ(LocateExtents("/file").at(0).replicas.at(0).state, "suspect");
+
+  for (const bool verify_data : {false, true}) {
+    ASSERT_OK_AND_ASSIGN(const FileCheck check,
+                         RunTask(core_.CheckFile("/file", {.verify_data = verify_data})));
+    EXPECT_THAT(check.lost_ranges, IsEmpty());
+    EXPECT_THAT(check.under_replicated_ranges, ElementsAre(FileRange{0, data_.size()}));
+  }
+
+  for (const size_t index : {0, 1, 2}) DamageByte("/file", data_, 5, index);
+  EXPECT_THAT(RunTask(core_.CheckFile("/file", {.verify_data = true}))->lost_ranges,
+              ElementsAre(FileRange{0, kBlockBytes}));
+}
+
 }  // namespace
 }  // namespace rackfs
