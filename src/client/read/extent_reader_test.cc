@@ -1,4 +1,7 @@
 #include "client/testing.h"
+#include "common/crc32c.h"
+#include "protocol/chunkserver_methods.h"
+#include "rpc/rpc_server.h"
 
 namespace rackfs {
 namespace {
@@ -252,6 +255,37 @@ TEST_F(UnencryptedTest, CorruptionInTransitIsNeitherStoredNorReturned) {
   const Buffer data = WriteRandomFile("/file", 20 * kMiB);
   for (int count = 0; count < 10; ++count) ExpectContent("/file", data.GetView());
   EXPECT_GT(GetClientInterface().ingress.transferred_bytes, 10 * data.size() + kMiB);
+}
+
+Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReturnCorruptPayload(
+    ChunkId chunk_id, RequestContext /*context*/, Message<proto::ReadChunkRequest> request) {
+  const uint64_t length = request.header.length();
+  proto::ReadChunkResponse header;
+  header.set_chunk_id(chunk_id);
+  header.set_offset(request.header.offset());
+  header.add_block_lengths(length);
+  header.add_block_crc32cs(~ComputeZerosCrc32c(length));
+  co_return Message<proto::ReadChunkResponse>{std::move(header), Buffer::AllocateZeroed(length)};
+}
+
+TEST_F(UnencryptedTest, CorruptionOfEveryReplyIsRetryable) {
+  WriteRandomFile("/file", 1000);
+  const ExtentInfo extent = LocateExtents("/file").at(0);
+  for (const ReplicaInfo& replica : extent.replicas) {
+    SimulatedHost& host = world_.GetHost(replica.server_name);
+    host.KillProcesses();
+    SimulatedProcess& process = host.StartProcess();
+    auto& server = process.CreateComponent<RpcServer>(
+        process.GetRuntime(), ClusterKeys::Create({std::string(32, 'k')}).value(),
+        RpcServerOptions{.address = replica.address, .use_encryption = false});
+    server.RegisterHandler(kReadChunkMethod,
+                           std::bind_front(&ReturnCorruptPayload, extent.chunk_id));
+    ASSERT_OK(server.Start());
+  }
+
+  const absl::Status status = RunTask(core_.ReadFile("/file")).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
 }
 
 }  // namespace

@@ -71,7 +71,9 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
     }
   }
   if (!range.data.empty()) co_return range;
-  co_return absl::DataLossError(absl::StrFormat("checksum mismatch at %s", replica.address()));
+  // The server verifies each block before it sends it, and returns DataLoss for a damaged one.
+  co_return absl::UnavailableError(
+      absl::StrFormat("block was damaged in transit: address=%s", replica.address()));
 }
 
 Task<absl::StatusOr<proto::CheckRangeResponse>> CheckReplicaRange(ClientContext& context,
