@@ -48,6 +48,9 @@ size_t CompactionPlanner::ExamineExtents(std::vector<CompactionRange>& ranges) {
   const auto examine_extent = [&](uint64_t offset, const proto::Extent& extent) {
     if (const ExtentKind kind = ClassifyExtent(offset, extent); kind != ExtentKind::kKept) {
       run.push_back({offset, extent, kind});
+      if (kind == ExtentKind::kInDamagedChunk) {
+        remaining_salvage_bytes_ -= std::min<uint64_t>(remaining_salvage_bytes_, extent.length());
+      }
     } else {
       SelectRanges(std::exchange(run, {}), ranges);
     }
@@ -75,9 +78,10 @@ CompactionPlanner::ExtentKind CompactionPlanner::ClassifyExtent(uint64_t file_of
     return ExtentKind::kKept;
   }
   // Each file that shares an extent gets its own copy, so the copies must fit into the space that
-  // the chunk occupies now.
+  // the chunk occupies now, or for a damaged chunk into `salvage_bytes`.
   const uint64_t share_count = state_.GetShareCount(pending_file_ids_.front(), file_offset);
-  const uint64_t max_referenced_bytes = chunk.length / share_count;
+  const uint64_t max_referenced_bytes =
+      std::max<uint64_t>(chunk.length, is_damaged ? remaining_salvage_bytes_ : 0) / share_count;
   if (chunk.referenced_bytes > max_referenced_bytes ||
       !options_.is_chunk_readable(extent.chunk_id())) {
     return ExtentKind::kKept;

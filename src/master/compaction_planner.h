@@ -42,6 +42,8 @@ class CompactionPlanner {
     // Below feature level 3, files that are locked at this time are skipped.
     int64_t time_unix_ms = 0;
     std::function<bool(ChunkId)> is_chunk_readable;
+    // The space that the copies of shared extents of damaged chunks may take.
+    uint64_t salvage_bytes = 0;
   };
 
   CompactionPlanner(const MetadataState& state, Options options)
@@ -73,6 +75,7 @@ class CompactionPlanner {
 
   const MetadataState& state_;
   const Options options_;
+  uint64_t remaining_salvage_bytes_ = options_.salvage_bytes;
   uint64_t inode_cursor_ = 0;
   bool has_listed_all_files_ = false;
   uint64_t highest_version_ = 0;

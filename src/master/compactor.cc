@@ -18,6 +18,8 @@ constexpr size_t kMaxJobExtentCount = 4096;
 constexpr size_t kMaxJobCount = 64;
 constexpr size_t kDisksPerJob = 4;
 constexpr uint64_t kMaxBatchDivisor = 64;
+// Shared extents of damaged chunks may take this fraction of the writable space in one pass.
+constexpr uint64_t kSalvageSpaceDivisor = 100;
 
 // Keeps the search of a large namespace at a few percent of the event loop.
 constexpr Duration kPausePerSlice = 10ms;
@@ -72,10 +74,12 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   const auto is_chunk_readable = [&context](ChunkId chunk_id) {
     return FindSourceDisk(context, chunk_id).has_value();
   };
+  const uint64_t salvage_bytes = ComputeWritableBytes(context) / kSalvageSpaceDivisor;
   CompactionPlanner planner(log_.GetState(), {.chunk_bytes = settings_.chunk_bytes,
                                               .max_version = idle_version_,
                                               .time_unix_ms = log_.GetCommandTimeMs(),
-                                              .is_chunk_readable = is_chunk_readable});
+                                              .is_chunk_readable = is_chunk_readable,
+                                              .salvage_bytes = salvage_bytes});
   absl::erase_if(unreadable_sources_, [&](const ExtentSource& source) {
     const ChunkId chunk_id = std::get<0>(source);
     return context.GetChunks().FindChunk(chunk_id) == nullptr ||

@@ -298,6 +298,24 @@ TEST_F(SalvageTest, FileLeavesADamagedChunkAtLevel2OnlyWhileNoMasterIsBehind) {
   EXPECT_NE(get_chunk_id(), chunk_id);
 }
 
+TEST_F(SalvageTest, SharedExtentsLeaveADamagedChunk) {
+  options_.master.control.scrub_period = 20s;
+  options_.master.compaction_interval = 5s;
+  StartSevenRacks();
+  ASSERT_OK(client_.RunTask(client_.core->Truncate("/data/file", content_.size() * 3 / 4)));
+  ASSERT_OK(client_.RunTask(client_.core->Concatenate({{"/data/file"}}, {.path = "/copy"})));
+  ASSERT_OK(client_.RunTask(client_.core->CreateSnapshot("/data", "/snapshot")));
+  for (ServerNode* node : SelectHolders()) DamageReplica(*node, content_.size() - 16);
+  GetWorld().RunFor(3min);
+
+  for (const char* path : {"/data/file", "/copy", "/snapshot/file"}) {
+    EXPECT_TRUE(client_.RunTask(client_.core->CheckFile(path)).value().problems.empty()) << path;
+    EXPECT_TRUE(client_.RunTask(client_.core->ReadFile(path)).value().GetView() ==
+                content_.GetView().substr(0, content_.size() * 3 / 4));
+  }
+  EXPECT_EQ(FetchStatus().chunks().lost(), 0);
+}
+
 TEST_F(SalvageTest, ServesThePrefixOfATruncatedFoundReplica) {
   // The headers of the remaining records must not yield the CRC of the chunk.
   options_.master.chunk_bytes = 16 * kMiB;

@@ -1,0 +1,13 @@
+# Shared extents keep unaffected files in a damaged chunk
+
+**Found by** a model that tested the core. After one block was lost in all replicas, `fsck` kept reporting another, readable file of that chunk as lost
+if the directory had a snapshot, or if a third file of the chunk had been concatenated.
+
+**Cause.** Compaction rewrites shared extents only if all copies fit into the space of their chunk. The planner applied that limit to damaged chunks too.
+
+**Fix.** For a damaged chunk, the copies may instead take a budget of 1% of the writable space in each pass.
+
+**Test.** `SharedExtentsLeaveADamagedChunk`.
+
+**Cost.** Each sharing file gets its own copy. Dropping the limit was rejected: these jobs may use the disks' reserves, so thousands of snapshots could fill a cluster.
+Extents whose copies exceed the budget stay in the chunk, where they remain readable.
