@@ -14,6 +14,8 @@
 namespace rackfs {
 namespace {
 
+constexpr int kMaxReportedPathCount = 8;
+
 RpcServerOptions GetRpcServerOptions(ServerContext& server) {
   const ChunkserverOptions& options = server.options;
   return {.address = options.listen_address.empty() ? options.address : options.listen_address,
@@ -51,7 +53,10 @@ void PublishStatus(ServerContext& server) {
     health.set_transfer_bandwidth(ComputeTransferBandwidth(disk->device));
   }
   proto::Heartbeat::FailedPaths& checksums = *heartbeat.mutable_failed_paths();
-  for (const std::string_view path : failed_paths) checksums.add_crc32cs(ComputeCrc32c(path));
+  for (const std::string_view path : failed_paths) {
+    checksums.add_crc32cs(ComputeCrc32c(path));
+    if (checksums.paths_size() < kMaxReportedPathCount) checksums.add_paths(std::string(path));
+  }
   for (const DiskId disk_id : server.peer_monitor.GetUnreachableDiskIds()) {
     heartbeat.add_unreachable_disk_ids(disk_id);
   }

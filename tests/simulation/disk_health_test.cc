@@ -213,5 +213,21 @@ TEST_F(DiskHealthTest, DiskThatStartsQuarantinedIsReportedAndSuppliesItsLastRepl
   ExpectFullRedundancy();
 }
 
+TEST_F(DiskHealthTest, AddedDiskThatHasNeverLoadedIsAFault) {
+  StartCluster(1);
+  ServerNode& node = *SelectNodes().front();
+  CutPower({&node});
+  node.disk_directories.emplace_back("/unmounted");
+  StartNodes({&node});
+  GetWorld().RunFor(10s);
+
+  const proto::ClusterStatus status = FetchStatus();
+
+  EXPECT_EQ(status.faulty_disks(), 1);
+  ASSERT_EQ(status.faults_size(), 1);
+  EXPECT_EQ(status.faults(0).disk_path(), "/unmounted");
+  EXPECT_EQ(status.faults(0).state(), "failed");
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -140,6 +140,15 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
       status.set_faulty_disks(status.faulty_disks() + 1);
       add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
     }
+    // A disk that has never loaded has no record.
+    const auto heartbeat = context.liveness.GetHeartbeat(index);
+    if (heartbeat == nullptr) continue;
+    for (const std::string& path : heartbeat->failed_paths().paths()) {
+      const auto has_path = [&](DiskIndex disk) { return servers.GetDisk(disk).path == path; };
+      if (std::ranges::any_of(server.disks, has_path)) continue;
+      status.set_faulty_disks(status.faulty_disks() + 1);
+      add_fault(path, "failed");
+    }
   }
 }
 
