@@ -159,5 +159,29 @@ TEST_F(OpenReplicaTest, TokenThatOutlivesATombstoneCreatesNoReplica) {
   EXPECT_OK(WriteWithGrant(grant, chunk));
 }
 
+TEST_F(OpenReplicaTest, SealKeepsLaterBytesThatAreTemporarilyUnreadable) {
+  constexpr uint64_t kRecordFileBytes = kSectorBytes + kBlockBytes;
+  // The header and the data of the second record, and the header of the last one.
+  for (const uint64_t offset :
+       {kRecordFileBytes, kRecordFileBytes + kSectorBytes, 2 * kRecordFileBytes}) {
+    SCOPED_TRACE(offset);
+    const TestChunk chunk = WriteChunk({&first_}, MakeChunk(3 * kBlockBytes), kBlockBytes);
+    CyclePower(first_);
+    ASSERT_OK(
+        first_.disk->SetFileFaults(first_.FindReplicaPath(chunk), {.unreadable_offset = offset}));
+    auto request = MakeCommand<proto::SealReplicasRequest>(first_);
+    *request.add_chunks() = chunk.GetPrefix(kBlockBytes).GetSummary();
+    request.mutable_chunks(0)->set_keeps_later_bytes(true);
+
+    ASSERT_OK_AND_ASSIGN(const auto reply, Await(Call(kSealReplicasMethod, first_, request)));
+
+    EXPECT_EQ(reply.header.outcomes(0), kOk);
+    ASSERT_OK(first_.disk->SetFileFaults(first_.FindReplicaPath(chunk), {}));
+    EXPECT_EQ(GetReason(Await(WriteFrame({&first_}, chunk, 0, 1000))), ErrorReason::kChunkSealed);
+    EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
+    EXPECT_TRUE(HasContent(first_, chunk));
+  }
+}
+
 }  // namespace
 }  // namespace rackfs

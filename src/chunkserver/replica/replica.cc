@@ -100,9 +100,12 @@ Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> LoadReplicaFromPath(
   CO_ASSIGN_OR_RETURN(uint64_t file_size, co_await device.GetFileSize(*replica->file));
   file_size = std::min(file_size, kMaxReplicaFileBytes);
   if (!name.is_sealed) {
+    const uint64_t initial_error_count = device.GetErrorCount();
     CO_ASSIGN_OR_RETURN(replica->index,
                         co_await ScanRecords(*replica, file_size, kMaxChunkBytes, on_damage));
     replica->length = replica->index.GetChunkEnd();
+    replica->had_scan_error =
+        device.GetErrorCount() != initial_error_count || !replica->bad_sectors->empty();
     co_return replica;
   }
   replica->length = name.length;

@@ -34,6 +34,8 @@ struct ReplicaFile {
   // The file offset up to which a writer has preallocated space, or zero.
   uint64_t preallocated_end = 0;
   bool has_damaged_index = false;
+  // True if the device had an I/O error while the headers of an unsealed file were scanned.
+  bool had_scan_error = false;
   // True if the file was opened under a sealed name.
   bool has_sealed_name = false;
   // The longest committed prefix that the stored checksums are known to yield, and its CRC32C.

@@ -24,13 +24,12 @@ constexpr size_t kMaxDeferredRemovalCount = 1024;
 // `device` must outlive the call.
 Task<absl::StatusOr<bool>> ExceedsLength(Device& device, ReplicaName name, uint64_t max_length) {
   if (name.is_sealed || max_length == UINT64_MAX) co_return name.length > max_length;
-  const uint64_t initial_error_count = device.GetErrorCount();
   const auto file = co_await LoadReplica(device, name);
   if (absl::IsNotFound(file.status())) co_return false;
   if (absl::IsDataLoss(file.status())) co_return true;
   CO_RETURN_IF_ERROR(file.status());
   // The scan skips the records whose headers it cannot read.
-  co_return (*file)->length > max_length || device.GetErrorCount() != initial_error_count;
+  co_return (*file)->length > max_length || (*file)->had_scan_error;
 }
 
 }  // namespace
@@ -187,12 +186,16 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed, bool
         "replica is sealed at another length: chunk_id=%016x expected_length=%d actual_length=%d",
         chunk_id, committed.length(), name.length));
   }
-  if (keeps_open && !committed.keeps_later_bytes() && replica->length > committed.length()) {
+  CO_ASSIGN_OR_RETURN(committed, co_await AddLaterBytes(*replica, committed, IoPriority::kClient));
+  const bool has_excess_bytes = replica->length > committed.length();
+  // The read error may be transient, and can have hidden the header of the last record.
+  const bool has_unread_later_bytes =
+      committed.keeps_later_bytes() && (has_excess_bytes || replica->had_scan_error);
+  if (has_unread_later_bytes || (keeps_open && has_excess_bytes)) {
     const absl::Status status = report_bad_sectors(co_await CheckReplicaFile(*replica, committed));
-    if (!status.ok()) readable_replicas_.Erase(chunk_id);
+    if (!status.ok() || replica->had_scan_error) readable_replicas_.Erase(chunk_id);
     co_return status;
   }
-  CO_ASSIGN_OR_RETURN(committed, co_await AddLaterBytes(*replica, committed, IoPriority::kClient));
   const ReplicaName sealed_name{
       .chunk_id = chunk_id, .length = static_cast<uint32_t>(committed.length()), .is_sealed = true};
   absl::Status status = report_bad_sectors(co_await SealReplicaFile(*replica, committed));
