@@ -80,8 +80,8 @@ Task<absl::Status> ReplaceMember(CoreDriver& driver, std::string old_name, Membe
     }
   } while (co_await driver.WaitForChange(deadline));
   co_return absl::DeadlineExceededError(absl::StrFormat(
-      "membership change needs the new master and a majority to be running and up to date: "
-      "old_name=%s new_name=%s",
+      "membership change needs the new master and a majority, or for growth all members, to be "
+      "running and up to date: old_name=%s new_name=%s",
       old_name, new_member.name));
 }
 

@@ -109,5 +109,41 @@ TEST_F(SmallGroupTest, LeaderLearnsOfASingleLostCommit) {
   }
 }
 
+TEST_F(SmallGroupTest, GrowsOnlyIfEveryMemberHasStoredTheMembership) {
+  group_.StartAll();
+  ASSERT_TRUE(group_.WaitUntilConverged());
+  SimulatedMaster& leader = group_.WaitForLeader();
+  SimulatedMaster& absent = *group_.GetFollowers()[0];
+  for (const size_t member_count : {3, 4}) {
+    SimulatedMaster& learner = group_.AddMaster();
+    group_.Start(learner);
+    const auto add_learner = [&] {
+      return world_.RunTask(*leader.process,
+                            leader.node->ReplaceMember("", learner.member, world_.GetTime() + 10s));
+    };
+    absent.host.CutPower();
+    world_.RunFor(2 * group_.GetOptions().settings.election_timeout);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(add_learner()));
+    EXPECT_EQ(leader.node->GetMemberStatuses().size(), member_count);
+    group_.Start(absent);
+    EXPECT_OK(add_learner());
+    ASSERT_TRUE(group_.WaitUntilConverged());
+  }
+}
+
+TEST_F(SmallGroupTest, MemberWhoseFailureIsUndetectedPreventsTheFifthMember) {
+  group_.StartAll();
+  ASSERT_TRUE(group_.WaitUntilConverged());
+  SimulatedMaster& leader = group_.WaitForLeader();
+  group_.GetFollowers()[0]->process->Pause();
+  for (int count = 0; count < 2; ++count) {
+    SimulatedMaster& learner = group_.AddMaster();
+    group_.Start(learner);
+    auto addition = leader.node->ReplaceMember("", learner.member, world_.GetTime() + 10s);
+    world_.RunTask(*leader.process, std::move(addition)).IgnoreError();
+  }
+  EXPECT_LT(leader.node->GetMemberStatuses().size(), 5U);
+}
+
 }  // namespace
 }  // namespace rackfs::paxos

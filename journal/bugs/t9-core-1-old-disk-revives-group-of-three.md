@@ -1,0 +1,21 @@
+# Five masters that had grown from three lost commits with one old disk
+
+**Found by** a model that tested the core (`old_disk_revives_group_of_three.py`).
+
+**How it showed.** m3 was down while `add-master` added m4 and m5. After a power cut, m3 started with m1, whose disk preceded the growth.
+They elected a leader, which served overwritten content and lacked an acknowledged file.
+
+**Cause.** A change needed only a majority. Neither disk had the new members, and two masters are an election quorum of three.
+
+**Fix.** A group grows only if every member is up to date and has stored the current membership. So a fifth member implies that all of the first three
+know of the fourth, and four masters have a spare vote. A member whose failure is still undetected can miss the fourth, but then prevents the fifth.
+
+**Rejected.** Ending the joint consensus only once all former members have stored it would block every later change, including the replacement, if one died
+meanwhile. Making an unrecovered candidate wait for the masters in its configuration would stop a restart after `init` and before `add-master`. Neither was built.
+
+**Cost.** `add-master` waits for a member that is down. A dead one must be replaced first.
+
+**Still open.** A member of three that was down when it was replaced knows no later group, and neither does one that failed during the growth of a group that stays at four.
+If it starts beside a disk from before that change, the two elect a leader (`test_replaced_master_and_an_old_disk_elect_no_leader`).
+
+**Tests.** `SmallGroupTest.GrowsOnlyIfEveryMemberHasStoredTheMembership` and `MemberWhoseFailureIsUndetectedPreventsTheFifthMember` failed before the fix.
