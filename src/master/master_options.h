@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +11,7 @@
 #include "master/control/control_settings.h"
 #include "metadata/memory_budget.h"
 #include "paxos/paxos_settings.h"
+#include "paxos/recovered_state.h"
 #include "paxos/replicated_log.h"
 #include "runtime/network.h"
 
@@ -54,7 +55,9 @@ struct MasterOptions {
   BandwidthSettings bandwidth;
   MasterSettings settings;
   // See PaxosOptions. If it is null, a fetched snapshot is always loaded beside the current state.
-  std::function<void()> request_restart;
+  paxos::RestartCallback request_restart;
+  // The argument of the `request_restart` call that has caused this start.
+  std::optional<paxos::RecoveredState> recovered_state;
 };
 
 }  // namespace rackfs

@@ -19,6 +19,7 @@ constexpr LogIndex kMaxRecoveryLag = 4096;
 Acceptor::Acceptor(AcceptorState state, uint64_t boot_id)
     : state_(std::move(state)),
       boot_id_(boot_id),
+      is_recovered_(state_.is_recovered_at_start),
       written_index_(state_.log.GetLastIndex()),
       durable_index_(written_index_) {}
 

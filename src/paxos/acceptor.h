@@ -16,6 +16,8 @@ struct AcceptorState {
   MemoryLog log;
   // See Acceptor::HasLostCommits().
   bool has_lost_commits = false;
+  // Not stored. True if a RecoveredState has shown that the other fields are up to date.
+  bool is_recovered_at_start = false;
 };
 
 // The promise, the log and the recovery state of one master. Performs no I/O.
@@ -100,7 +102,7 @@ class Acceptor {
   AcceptorState state_;
   uint64_t boot_id_;
 
-  bool is_recovered_ = false;
+  bool is_recovered_;
   // The latest ballot that was chosen after this boot began and whose first Prepare it answered.
   std::optional<Ballot> recovery_ballot_;
   LogIndex matched_index_ = 0;

@@ -49,7 +49,7 @@ TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
 TEST_F(MemberGroupTest, FollowerThatRestartsAfterAFetchNeedsNoSecondSnapshot) {
   int restart_count = 0;
   group_.GetOptions().can_hold_second_state = [] { return false; };
-  group_.GetOptions().request_restart = [&] { ++restart_count; };
+  group_.GetOptions().request_restart = [&](std::optional<RecoveredState>) { ++restart_count; };
   settings_.snapshot_log_bytes = 256 * kKiB;
   StartGroup(1);
   SimulatedMaster& follower = *group_.GetFollowers()[0];
@@ -70,6 +70,59 @@ TEST_F(MemberGroupTest, FollowerThatRestartsAfterAFetchNeedsNoSecondSnapshot) {
   group_.Start(follower);
   EXPECT_TRUE(group_.WaitUntilConverged());
   EXPECT_EQ(restart_count, 1);
+}
+
+// Two masters are down, and `follower_` has fetched a snapshot and requested its restart.
+class RestartAfterFetchTest : public GroupTest {
+ protected:
+  void SetUp() override {
+    group_.GetOptions().can_hold_second_state = [] { return false; };
+    group_.GetOptions().request_restart = [this](std::optional<RecoveredState> state) {
+      group_.GetOptions().recovered_state = state;
+    };
+    settings_.snapshot_log_bytes = 256 * kKiB;
+    StartGroup(1);
+    const std::vector<SimulatedMaster*> followers = group_.GetFollowers();
+    follower_ = followers[0];
+    old_image_ = follower_->disk.SaveImage();
+    follower_->process->Pause();
+    for (int count = 0; count < 8; ++count) {
+      ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(128 * kKiB, 'c')));
+      world_.RunFor(1s);
+    }
+    followers[1]->host.CutPower();
+    followers[2]->host.CutPower();
+    follower_->process->Resume();
+    ASSERT_TRUE(
+        world_.RunUntil([&] { return group_.GetOptions().recovered_state.has_value(); }, 1min));
+    follower_->host.KillProcesses();
+    // The leader steps down during a long load.
+    world_.RunFor(10s);
+  }
+
+  SimulatedMaster* follower_ = nullptr;
+  SimulatedDisk::Image old_image_;
+};
+
+TEST_F(RestartAfterFetchTest, FollowerStaysRecovered) {
+  group_.Start(*follower_);
+  ASSERT_TRUE(ElectsLeader());
+  group_.CommitCommands(1);
+  EXPECT_EQ(GetLeaderCommandCount(), 10U);
+}
+
+TEST_F(RestartAfterFetchTest, FollowerWithAnOldDiskIsUnrecovered) {
+  follower_->disk.RestoreImage(old_image_);
+  group_.Start(*follower_);
+  EXPECT_FALSE(ElectsLeader());
+}
+
+TEST_F(RestartAfterFetchTest, FollowerWithADamagedSnapshotIsUnrecovered) {
+  for (const std::string& path : FindFiles(follower_->disk, ".snapshot")) {
+    ASSERT_OK(follower_->disk.FlipBit(path, 30));
+  }
+  group_.Start(*follower_);
+  EXPECT_FALSE(ElectsLeader());
 }
 
 TEST_F(MemberGroupTest, FollowerWithAFullDiskIsNeverUpToDate) {

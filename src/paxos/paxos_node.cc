@@ -21,6 +21,12 @@ uint64_t GetSegmentBytes(const PaxosSettings& settings) {
   return std::clamp<uint64_t>(block_count * Buffer::kAlignment, 32 * kKiB, paxos::kMaxSegmentBytes);
 }
 
+bool IsStateRetained(const paxos::AcceptorState& loaded, const paxos::RecoveredState& expected) {
+  return loaded.integrity == wire::INTEGRITY_INTACT &&
+         loaded.promised_ballot >= expected.promised_ballot &&
+         loaded.log.GetLastPosition() >= expected.last_position;
+}
+
 }  // namespace
 
 struct PaxosNode::Components {
@@ -71,6 +77,8 @@ Task<absl::Status> PaxosNode::Start() {
   paxos::LogStore store(runtime_, *disk_, state.manifest, /*segment_bytes=*/0);
   co_await store.RemoveUnusedFiles(state.acceptor.integrity);
   if (state.snapshot_loader) state.snapshot_loader->Install();
+  state.acceptor.is_recovered_at_start =
+      options_.recovered_state && IsStateRetained(state.acceptor, *options_.recovered_state);
   components_ = std::make_unique<Components>(*this, state);
   co_return absl::OkStatus();
 }

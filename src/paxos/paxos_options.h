@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "paxos/paxos_settings.h"
+#include "paxos/recovered_state.h"
 #include "paxos/replicated_log.h"
 
 namespace rackfs {
@@ -22,7 +24,9 @@ struct PaxosOptions {
   // If this returns false, a fetched snapshot is only stored, and `request_restart` is called. The
   // owner must then destroy the node and the state machine, and start them again.
   std::function<bool()> can_hold_second_state = [] { return true; };
-  std::function<void()> request_restart;
+  paxos::RestartCallback request_restart;
+  // The argument of the `request_restart` call that has caused this start.
+  std::optional<paxos::RecoveredState> recovered_state;
 };
 
 }  // namespace rackfs

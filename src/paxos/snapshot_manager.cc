@@ -34,6 +34,18 @@ prometheus::Counter& verification_failure_counter =
     GetCounter("rackfs_paxos_verification_failures_total",
                "Times that a stored file of this master was damaged or unreadable");
 
+std::optional<RecoveredState> GetRecoveredState(const Acceptor& acceptor,
+                                                LogPosition snapshot_position) {
+  if (!acceptor.IsRecovered()) return std::nullopt;
+  const MemoryLog& log = acceptor.GetLog();
+  // The load discards a log that does not continue the snapshot.
+  const bool keeps_entries =
+      log.Contains(snapshot_position) && acceptor.GetDurableIndex() > snapshot_position.index;
+  return RecoveredState{.promised_ballot = acceptor.GetPromisedBallot(),
+                        .last_position = keeps_entries ? log.GetPosition(acceptor.GetDurableIndex())
+                                                       : snapshot_position};
+}
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(CoreDriver& driver, Applier& applier, LogStore& store, Disk& disk,
@@ -269,7 +281,7 @@ Task<absl::Status> SnapshotManager::Fetch(Member source) {
 Task<> SnapshotManager::RestartNode() {
   spdlog::info("restarting to load the fetched snapshot without a second state in memory: name={}",
                driver_.GetOptions().name);
-  driver_.GetOptions().request_restart();
+  driver_.GetOptions().request_restart(GetRecoveredState(core_.GetAcceptor(), snapshot_.last));
   while (true) co_await driver_.WaitForChange();
 }
 

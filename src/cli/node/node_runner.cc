@@ -109,7 +109,13 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   return AddHint(error, lacks_disk ? kFormatHint : "");
 }
 
-MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings) {
+// Takes the value of `recovered_state`, which the master sets again when it requests a restart.
+MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings,
+                                 std::optional<paxos::RecoveredState>& recovered_state) {
+  const auto request_restart = [&recovered_state](std::optional<paxos::RecoveredState> state) {
+    recovered_state = state;
+    kill(getpid(), GetRestartSignal());
+  };
   return {.name = config.name,
           .rack = config.rack,
           .listen_address = config.listen_address,
@@ -121,7 +127,8 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .memory_bytes = GetMemoryLimitBytes(),
           .bandwidth = settings.bandwidth,
           .settings = settings.master,
-          .request_restart = [] { kill(getpid(), GetRestartSignal()); }};
+          .request_restart = request_restart,
+          .recovered_state = std::exchange(recovered_state, std::nullopt)};
 }
 
 ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeSettings& settings,
@@ -180,9 +187,10 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
   RETURN_IF_ERROR(OpenAuditLog(config.audit_log_file));
   // The state is large and accessed at random. See journal/master-start-time.md.
   EnableHugePagesForLargeHeap();
+  std::optional<paxos::RecoveredState> recovered_state;
   while (true) {
     const absl::Status status =
-        RunServer<Master>(config, keys, BuildMasterOptions(config, settings));
+        RunServer<Master>(config, keys, BuildMasterOptions(config, settings, recovered_state));
     if (!absl::IsAborted(status)) return status;
     WaitUntilDirectoryIsUnlocked(config.directories.front());
     ReleaseFreeHeapPages();
