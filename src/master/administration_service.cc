@@ -24,6 +24,11 @@ absl::Status CheckBackup(const ClusterState& state, const proto::FinishBackup& b
                                        state.GetBackupHolds().GetProgress().finished_log_index());
 }
 
+absl::Status MakeConcurrentChangeError() {
+  return absl::DeadlineExceededError(
+      "another change of the members or the feature level is in progress");
+}
+
 }  // namespace
 
 AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_server,
@@ -35,6 +40,7 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
       liveness_(liveness),
       team_load_(team_load),
       level_checker_(log, liveness),
+      group_change_mutex_(runtime, 1),
       refusal_auditor_(runtime) {
   rpc_server.RegisterHandler(kGetClusterStatusMethod,
                              std::bind_front(&AdministrationService::HandleStatusRequest, this));
@@ -114,6 +120,36 @@ absl::Status AdministrationService::CheckNotFrozen() const {
       "the cluster is frozen and refuses changes; check it, then run `rackfs accept-restore`");
 }
 
+Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Member new_member,
+                                                        TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(new_member));
+  const FeatureLevel checked_level = log_.GetClusterState().GetFeatureLevel();
+  const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
+  if (!lock) co_return MakeConcurrentChangeError();
+  if (log_.GetClusterState().GetFeatureLevel() != checked_level) {
+    CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(new_member));
+  }
+  if (log_.GetClusterState().HasFeatureLevel(kFeatureLevel3))
+    new_member.predecessor_name = old_name;
+  co_return co_await log_.GetLog().ReplaceMember(std::move(old_name), std::move(new_member),
+                                                 deadline);
+}
+
+Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
+                                                            TimePoint deadline) {
+  CO_RETURN_IF_ERROR(CheckNotFrozen());
+  // Without the lock, so that the attempts of a request wait for a silent master concurrently.
+  CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
+  const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
+  if (!lock) co_return MakeConcurrentChangeError();
+  CO_RETURN_IF_ERROR(log_.CheckLeadership());
+  CO_RETURN_IF_ERROR(CheckNotFrozen());
+  CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
+  proto::ClusterCommand command;
+  command.mutable_raise_feature_level()->set_feature_level(level);
+  co_return (co_await log_.ProposeCommand(std::move(command))).status();
+}
+
 Task<absl::Status> AdministrationService::ExecuteOperation(proto::AdministrationRequest request,
                                                            TimePoint deadline) {
   proto::ClusterCommand command;
@@ -126,18 +162,10 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
       Member member{change.new_name(), change.new_address(), change.new_rack()};
-      if (log_.GetClusterState().HasFeatureLevel(kFeatureLevel3)) {
-        member.predecessor_name = change.old_name();
-      }
-      CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(member));
-      co_return co_await log_.GetLog().ReplaceMember(change.old_name(), member, deadline);
+      co_return co_await ReplaceMaster(change.old_name(), std::move(member), deadline);
     }
     case proto::AdministrationRequest::kRaiseFeatureLevel:
-      CO_RETURN_IF_ERROR(CheckNotFrozen());
-      CO_RETURN_IF_ERROR(
-          co_await level_checker_.CheckNewLevel(request.raise_feature_level().feature_level()));
-      *command.mutable_raise_feature_level() = request.raise_feature_level();
-      break;
+      co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(), deadline);
     case proto::AdministrationRequest::kRemoveServer:
       CO_RETURN_IF_ERROR(CheckNotFrozen());
       co_return co_await controller_.RemoveServer(request.remove_server());

@@ -7,6 +7,7 @@
 #include "master/team_load_tracker.h"
 #include "proto/administration.pb.h"
 #include "rpc/rpc_server.h"
+#include "runtime/synchronization.h"
 
 namespace rackfs {
 
@@ -34,6 +35,8 @@ class AdministrationService {
   Task<absl::Status> AuthorizeChange(RequestContext context,
                                      const google::protobuf::Message& request);
   absl::Status CheckNotFrozen() const;
+  Task<absl::Status> ReplaceMaster(std::string old_name, Member new_member, TimePoint deadline);
+  Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, TimePoint deadline);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
 
   CommandLog& log_;
@@ -41,6 +44,8 @@ class AdministrationService {
   const LivenessMonitor& liveness_;
   TeamLoadTracker& team_load_;
   FeatureLevelChecker level_checker_;
+  // Serializes changes of the members and of the feature level, since each checks the other.
+  Semaphore group_change_mutex_;
   RefusalAuditor refusal_auditor_;
 };
 

@@ -217,3 +217,26 @@ def test_new_leader_refuses_a_superseded_put_of_the_previous_release(mixed_clust
 
     assert upload.wait() != 0
     assert old_client.run_command("cat", "/file", offset_option) == b"new"
+
+
+@pytest.mark.parametrize("mixed_cluster", ["0.2.0"], indirect=True)
+def test_raise_excludes_a_concurrent_replacement_by_an_old_master(mixed_cluster):
+    cluster = mixed_cluster
+    cluster.install_binary(BINARY, list(cluster.racks))
+    leader_name = cluster.get_leader().name
+    old = [node for node in cluster.get_nodes(role="master") if node.name != leader_name][-1]
+    host = cluster.masters.pop(old.name) + "0"
+    cluster.racks[old.rack].append(host)
+    cluster.masters["successor"] = host
+    cluster.binaries["successor"], cluster.old_binary = cluster.old_binary, BINARY
+    cluster.apply_topology()
+
+    # The level check waits for the paused master until the replacement is complete.
+    with cluster.pause_nodes(name=old.name):
+        level_raise = cluster.start_command("raise-feature-level", MAX_FEATURE_LEVEL)
+        wait_until(lambda: "raise_feature_level" in "".join(map(cluster.read_log, cluster.masters)))
+        cluster.run_command("replace-master", old.name, "successor", "--rack", old.rack,
+                            "--address", cluster.nodes["successor"].address)
+
+    assert level_raise.wait() == 1
+    assert cluster.get_report("status")["feature_level"] == cluster.initial_level
