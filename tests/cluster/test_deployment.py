@@ -33,6 +33,14 @@ def test_group_grows_from_three_to_five_masters(deployed_cluster):
     assert len(cluster.get_report("status")["masters"]) == 5
 
 
+def test_timeout_of_a_replacement_names_the_new_master(deployed_cluster):
+    address = deployed_cluster.racks["rack4"][0] + ":7000"
+    error = deployed_cluster.get_error("replace-master", "master1", "master4", "--address", address,
+                                       "--rack=rack4", "--timeout=3s")
+    assert "requires that master4" in error
+    assert "`rackfs stat`" not in error
+
+
 def test_replaced_disks_are_refilled_after_format(deployed_cluster):
     cluster = deployed_cluster
     cluster.write_file("/file", CONTENT)

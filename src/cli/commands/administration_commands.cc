@@ -178,12 +178,21 @@ void SetMembershipAction(Command& command, const std::string* old_name) {
   const auto& rack = command.AddOption("--rack", "RACK", "Rack of the new master");
   command.RequireOption("--address");
   command.RequireOption("--rack");
-  SetAdministrationAction(command, [&, old_name](proto::AdministrationRequest& request) {
+  SetClientAction(command, [&, old_name](Client& client) {
+    proto::AdministrationRequest request;
     auto& replacement = *request.mutable_replace_master();
     if (old_name != nullptr) replacement.set_old_name(*old_name);
     replacement.set_new_name(new_name);
     replacement.set_new_address(*address);
     replacement.set_new_rack(*rack);
+    absl::Status status = AdministerCluster(client, request).Get().status();
+    if (GetReason(status) != ErrorReason::kOutcomeUnknown) return status;
+    // The leader waits until the deadline, so `status` has at most the answer of a follower.
+    return absl::UnknownError(absl::StrFormat(
+        "the change was not confirmed: it requires that %s and %s run a release that supports the "
+        "feature level and have caught up; check `rackfs status` and the log of %s, then repeat "
+        "the command (%s)",
+        new_name, old_name == nullptr ? "all members" : "a majority", new_name, status.message()));
   });
 }
 
