@@ -136,7 +136,8 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     const auto send_reply = [=, this](const absl::Status& /*status*/) {
       fuse_reply_attr(request, &attributes, GetCacheSeconds(info, attributes));
     };
-    SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode);
+    SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/inode,
+                    TimePoint::clock::now() + kWriteSizeTimeout);
   };
   if (sizes_.ShouldBlockAppends(info.file_id)) {
     BlockAppends(inode, std::move(complete_request));
@@ -214,7 +215,7 @@ void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply
 }
 
 void FileSystem::ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends,
-                                      std::function<void()> send_reply, TimePoint deadline) {
+                                      std::function<void()> send_reply) {
   const uint64_t file_id = nodes_.GetFileId(inode);
   const auto try_blocking = [=, this] {
     if (!blocks_appends || !sizes_.ShouldBlockAppends(file_id)) return false;
@@ -227,7 +228,7 @@ void FileSystem::ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends,
       [=](const absl::Status& /*status*/) {
         if (!try_blocking()) send_reply();
       },
-      /*skipped_inode=*/0, deadline);
+      /*skipped_inode=*/0, TimePoint::clock::now() + kWriteSizeTimeout);
 }
 
 void FileSystem::SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

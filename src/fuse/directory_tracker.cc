@@ -73,12 +73,15 @@ std::shared_ptr<const DirectoryTracker::ChangeBatch> DirectoryTracker::WatchChan
   return last_batch_;
 }
 
-bool DirectoryTracker::HasChanged(const ChangeBatch& watch, uint64_t directory_id) {
-  const MutexLock lock(mutex_);
-  // While this name is cached, a revocation does not need the lock of the root directory.
-  if (delegation_ && !has_probe_directory_.exchange(true)) {
+void DirectoryTracker::CacheProbeDirectory() {
+  if (!has_probe_directory_.exchange(true)) {
     probe_.StartLookup(std::string("/") + kProbeDirectoryName);
   }
+}
+
+bool DirectoryTracker::HasChanged(const ChangeBatch& watch, uint64_t directory_id) {
+  const MutexLock lock(mutex_);
+  if (delegation_) CacheProbeDirectory();
   for (const ChangeBatch* batch = &watch; batch != nullptr; batch = batch->next.get()) {
     if (batch->changes.is_incomplete ||
         std::ranges::count(batch->changes.directory_ids, directory_id) > 0) {

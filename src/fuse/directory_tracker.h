@@ -45,6 +45,9 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   std::shared_ptr<const ChangeBatch> WatchChanges();
   bool HasChanged(const ChangeBatch& watch, uint64_t directory_id);
 
+  // While kProbeDirectoryName is cached, a probe does not need the lock of the root directory.
+  void CacheProbeDirectory();
+
   // Checks the location of every directory, after a change with an unknown outcome.
   void RequestFullCheck();
 

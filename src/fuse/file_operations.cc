@@ -24,9 +24,6 @@ namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
 constexpr Duration kPageReadPollInterval = 10ms;
-// Like kKernelUpdateTimeout, for the size after an extending write, which load alone must not
-// reach.
-constexpr Duration kWriteSizeTimeout = 10s;
 
 // Short, because the answer to a recall waits for the reply to a create.
 constexpr Duration kRenewalTimeout = 2s;
@@ -419,9 +416,8 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
       fuse_reply_write(request, size);
       return;
     }
-    ReplyToLockedRequest(
-        inode, is_append, [request, size, locked_request] { fuse_reply_write(request, size); },
-        TimePoint::clock::now() + kWriteSizeTimeout);
+    ReplyToLockedRequest(inode, is_append,
+                         [request, size, locked_request] { fuse_reply_write(request, size); });
   };
   // The kernel drops only the pages of `inode`, not those of the file's other names, and older
   // versions do so only before the write.
@@ -626,7 +622,10 @@ void FileSystem::AttachDescriptor(std::shared_ptr<SharedFile> shared_file, fuse_
   file.direct_io = 1;
   const bool is_readable = (file.flags & O_ACCMODE) != O_WRONLY;
   const bool is_writable = IsWritable(file);
-  if (is_writable) shared_file->has_writer = true;
+  if (is_writable) {
+    shared_file->has_writer = true;
+    tracker_->CacheProbeDirectory();
+  }
   const FileIdentity identity = {device_, shared_file->file_id};
   auto descriptor =
       std::make_unique<Descriptor>(std::move(shared_file), is_readable, is_writable, client_,

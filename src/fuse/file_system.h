@@ -136,6 +136,9 @@ class FileSystem {
   // of a page or the holder of the inode's lock can wait. It must therefore not wait for those
   // indefinitely.
   static constexpr Duration kKernelUpdateTimeout = 1s;
+  // The same for the size at the end of a request that holds the lock of an inode. Its probes can
+  // need the lock of the root, whose holder can wait for that inode. Load alone must not reach it.
+  static constexpr Duration kWriteSizeTimeout = 10s;
 
   struct Descriptor {
     std::shared_ptr<SharedFile> file;
@@ -215,8 +218,8 @@ class FileSystem {
 
   // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if a lapse has begun
   // before or during that.
-  void ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends, std::function<void()> send_reply,
-                            TimePoint deadline = kNoDeadline);
+  void ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends,
+                            std::function<void()> send_reply);
 
   // Runs `send_reply`, which must not block, once the kernel has the current size of the file.
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,

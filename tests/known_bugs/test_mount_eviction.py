@@ -1,0 +1,14 @@
+"""The kernel has evicted the name through which the mount updates sizes."""
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from test_mount_root_lock import STALL_SECONDS, measure_fsync_beside_a_rename
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.root]
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_fsync_does_not_wait_for_a_rename_after_an_eviction(cluster, tmp_path):
+    seconds = measure_fsync_beside_a_rename(cluster, tmp_path / "mount", evicts_dentries=True)
+    check_promise(seconds < STALL_SECONDS, f"fsync and rename took {seconds:.1f} s")
