@@ -57,6 +57,8 @@ absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
     const absl::StatusOr<ListPage> page =
         client.ListDirectory(object.GetPath(), {.limit = 1, .tree = TreeListOptions{"/"}}).Get();
     if (!page.ok()) return TranslateLookupError(client, object, page.status());
+    // The attributes must belong to the same state as the entries.
+    if (page->tree_root) file = *page->tree_root;
     is_object = page->entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
     file->size = 0;
   }

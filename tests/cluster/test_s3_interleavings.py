@@ -271,3 +271,29 @@ def test_self_copy_of_a_directory_key_undoes_no_concurrent_request(cluster, meth
             else:
                 assert read_response(copy)[0] in (200, 404)
                 assert first.send_request("HEAD", target)[0] == 404
+
+
+def read_directory_keys_during_their_put(cluster):
+    """Returns the status and metadata of reads of keys that are absent and then have metadata."""
+    answers = set()
+    with Gateway(cluster) as writer, Gateway(cluster) as reader:
+        for step_count in range(1, 4):
+            key = f"/bucket/directory{step_count}/"
+            assert writer.send_request("PUT", key + "file", b"")[0] == 200
+            assert reader.send_request("HEAD", key)[0] == 404
+            with pause_process(reader.process):
+                connection = reader.start_request("HEAD", key)
+                for _ in range(step_count):
+                    advance_gateways(cluster, reader)
+                assert writer.send_request("PUT", key, b"", {"x-amz-meta-owner": "a"})[0] == 200
+                assert writer.send_request("DELETE", key + "file")[0] == 204
+            with contextlib.closing(connection):
+                response = connection.getresponse()
+                answers.add((response.status, response.getheader("x-amz-meta-owner")))
+    return answers
+
+
+def test_directory_key_is_never_read_without_its_metadata(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}
