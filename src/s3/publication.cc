@@ -14,6 +14,11 @@ absl::Status CheckClientConnected(const Context& context) {
   return MakeError("RequestTimeout", "the client closed the connection before the response");
 }
 
+absl::Status CheckNotDirectory(const std::string& path, const absl::StatusOr<FileInfo>& entry) {
+  if (!entry.ok() || !entry->is_directory) return absl::OkStatus();
+  return MakeError("KeyConflict", path + " is a directory");
+}
+
 absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry) {
   if (entry.ok()) return entry->file_id;
   if (IsMissingEntry(entry.status())) return 0;
@@ -60,6 +65,7 @@ bool DependsOnExistingObject(const Request& request) {
 absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishOptions target,
                                                 const absl::StatusOr<FileInfo>& entry) {
   if (!target.expected_file_id) {
+    if (!target.overwrite) RETURN_IF_ERROR(CheckNotDirectory(target.path, entry));
     ASSIGN_OR_RETURN(target.expected_file_id, GetExpectedFileId(entry));
     target.absent_since_version = GetDetail(entry.status(), ErrorDetail::kNamespaceVersion);
   }

@@ -49,4 +49,8 @@ absl::Status RepeatWhileChanged(Context& context, absl::FunctionRef<absl::Status
 // For a step that follows a successful lookup. Turns NotFound into kFileChanged.
 absl::Status TreatMissingAsChanged(absl::Status status);
 
+// Returns KeyConflict if `entry` is a directory. For a write without `overwrite`, the masters
+// report that like an existing object.
+absl::Status CheckNotDirectory(const std::string& path, const absl::StatusOr<FileInfo>& entry);
+
 }  // namespace rackfs::s3

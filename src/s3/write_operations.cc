@@ -113,6 +113,9 @@ absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& ta
   const FileWriter writer = CreateObjectWriter(context.client, target);
   const absl::StatusOr<WrittenContent> content = WritePayload(context, writer);
   // The writer checks the conditions of `target` early.
+  if (absl::IsAlreadyExists(content.status())) {
+    RETURN_IF_ERROR(CheckNotDirectory(target.path, context.client.GetFileInfo(target.path).Get()));
+  }
   if (absl::IsAlreadyExists(content.status()) ||
       GetReason(content.status()) == ErrorReason::kFileChanged) {
     return MakePreconditionError();

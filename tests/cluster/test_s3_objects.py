@@ -332,3 +332,11 @@ def test_sigterm_lets_a_download_finish(shared_cluster, bucket):
         body = executor.submit(read_after_signal)
 
     assert body.result() == content
+
+
+@pytest.mark.parametrize("size", [1, 20 * MIB])
+def test_conditional_put_onto_a_directory_is_a_key_conflict(gateway, bucket, size):
+    assert gateway.send_request("PUT", f"/{bucket}/a/b", b"1")[0] == 200
+    for key, expected in ("a", (409, b"KeyConflict")), ("a/b", (412, b"PreconditionFailed")):
+        assert gateway.send_request("PUT", f"/{bucket}/{key}", bytes(size),
+                                    {"If-None-Match": "*"}) == expected
