@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "cli/commands/file_comparison.h"
+#include "cli/commands/original_files.h"
 #include "cli/commands/remote_path.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
@@ -93,6 +94,7 @@ class TreeCopier {
 
   // An existing root keeps its mode. It gets the time, because this may be a continuation.
   absl::Status UploadEntries(const FileInfo& remote_root, bool is_new) {
+    if (transfer_.overwrite && !is_new) RETURN_IF_ERROR(RecordRemoteFiles());
     RETURN_IF_ERROR(AddRemoteDirectory("", remote_root, /*copies_mode=*/is_new));
     // Indexed by depth. An entry waits for its parent, which it would create without a mode. Jobs
     // start in order, and the destruction of a job makes its future ready.
@@ -121,6 +123,8 @@ class TreeCopier {
     const FileInfo time_only = {.modification_time_unix_ns = remote_root.modification_time_unix_ns};
     const bool is_new = !fs::exists(transfer_.local_directory);
     RETURN_IF_ERROR(AddLocalDirectory(transfer_.local_directory, is_new ? remote_root : time_only));
+    if (transfer_.overwrite && !is_new) RETURN_IF_ERROR(RecordLocalFiles());
+    RecordDirectoryId("", remote_root);
     return VisitEntries(
         client_, transfer_.remote_directory, /*is_recursive=*/true,
         [this](const std::string& path, const FileInfo& entry) {
@@ -135,6 +139,7 @@ class TreeCopier {
             return absl::FailedPreconditionError(absl::StrFormat(
                 "cannot create directory %s, which is a symbolic link", GetLocalPath(path)));
           }
+          RecordDirectoryId(path, entry);
           return AddLocalDirectory(GetLocalPath(path), entry);
         });
   }
@@ -147,6 +152,7 @@ class TreeCopier {
     for (const std::string& path : deferred_paths_) {
       if (traversal_status.ok()) traversal_status = DownloadFile(path);
     }
+    if (traversal_status.ok()) traversal_status = CheckDirectoryIds();
     // Each new entry changes the modification time of its directory, so the times are set last.
     for (const auto& [path, source] : std::views::reverse(local_directories_)) {
       traversal_status.Update(
@@ -167,6 +173,46 @@ class TreeCopier {
     std::string path;
     FileInfo source;
   };
+
+  absl::Status RecordRemoteFiles() {
+    ParallelJobs lookups(std::min(kMaxThreadCount, transfer_.job_count));
+    for (const auto& entry : fs::recursive_directory_iterator(transfer_.local_directory)) {
+      const std::string path = entry.path().lexically_relative(transfer_.local_directory);
+      RETURN_IF_ERROR(lookups.AddJob(
+          [=, this] { return original_files_.AddRemoteFile(client_, GetRemotePath(path)); }));
+    }
+    return lookups.Finish();
+  }
+
+  absl::Status RecordLocalFiles() {
+    return VisitEntries(client_, transfer_.remote_directory, /*is_recursive=*/true,
+                        [this](const std::string& path, const FileInfo& entry) {
+                          const std::string local_path = GetLocalPath(path);
+                          if (!entry.is_directory) original_files_.AddLocalFile(local_path);
+                          return absl::OkStatus();
+                        });
+  }
+
+  void RecordDirectoryId(const std::string& path, const FileInfo& directory) {
+    const MutexLock lock(mutex_);
+    remote_directory_ids_.emplace_back(path, directory.file_id);
+  }
+
+  // Files are copied by path, so the copy may span a replaced directory and its successor.
+  absl::Status CheckDirectoryIds() {
+    ParallelJobs lookups(std::min(kMaxThreadCount, transfer_.job_count));
+    const MutexLock lock(mutex_);
+    for (const auto& [path, file_id] : remote_directory_ids_) {
+      RETURN_IF_ERROR(lookups.AddJob([=, this] {
+        const absl::StatusOr<FileInfo> current = client_.GetFileInfo(GetRemotePath(path)).Get();
+        if (absl::IsNotFound(current.status())) return absl::OkStatus();
+        if (!current.ok() || current->file_id == file_id) return current.status();
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "directory %s was renamed or replaced during the copy", GetRemotePath(path)));
+      }));
+    }
+    return lookups.Finish();
+  }
 
   // The directory stays writable until the whole tree has been copied.
   absl::Status AddLocalDirectory(const std::string& path, const FileInfo& source) {
@@ -215,6 +261,7 @@ class TreeCopier {
       const MutexLock lock(mutex_);
       remote_directory_times_.emplace_back(directory.file_id, ToUnixTimeNs(attributes.st_mtim));
     }
+    RecordDirectoryId(path, directory);
     if (!copies_mode || FindModeAttribute(directory) == (attributes.st_mode & ALLPERMS))
       return absl::OkStatus();
     FileUpdate update;
@@ -245,6 +292,7 @@ class TreeCopier {
           "%s is not a regular file or a link to one, and was not copied", GetLocalPath(path)));
     }
     if (transfer_.overwrite && IsCompleteCopy(path)) return absl::OkStatus();
+    if (target.overwrite) RETURN_IF_ERROR(original_files_.ExpectRemoteFile(client_, target));
     SetModeAttribute(static_cast<mode_t>(status.permissions()), target.attributes);
     const absl::Status result = AcceptIdenticalFile(
         UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status(), path);
@@ -253,13 +301,8 @@ class TreeCopier {
                : result;
   }
 
-  // Like a regular file, a link replaces only what `target` named before it was read.
   absl::Status UploadSymlink(const std::string& path, PublishOptions target) {
-    if (target.overwrite) {
-      const absl::StatusOr<FileInfo> existing = client_.GetFileInfo(target.path).Get();
-      if (!absl::IsNotFound(existing.status())) RETURN_IF_ERROR(existing.status());
-      target.expected_file_id = existing.ok() ? existing->file_id : 0;
-    }
+    if (target.overwrite) RETURN_IF_ERROR(original_files_.ExpectRemoteFile(client_, target));
     const std::optional<std::string> link_target = FindLocalSymlinkTarget(GetLocalPath(path));
     if (!link_target) {
       return absl::AbortedError(
@@ -282,7 +325,9 @@ class TreeCopier {
         IsCompleteCopy(path))
       return SyncLocalEntry(GetLocalPath(path), std::nullopt);
     const absl::Status status =
-        DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options).status();
+        DownloadToPath(client_, GetRemotePath(path), GetLocalPath(path), options,
+                       original_files_.FindLocalFile(GetLocalPath(path)))
+            .status();
     RETURN_IF_ERROR(AcceptIdenticalFile(status, path));
     // Whoever wrote the identical file may not have synced it.
     if (status.ok() || FindLocalSymlinkTarget(GetLocalPath(path))) return absl::OkStatus();
@@ -336,7 +381,9 @@ class TreeCopier {
   std::vector<LocalDirectory> local_directories_;
   // The stored files that the partial file of another download could replace.
   std::vector<std::string> deferred_paths_;
+  OriginalFiles original_files_;
   Mutex mutex_;
+  std::vector<std::pair<std::string, uint64_t>> remote_directory_ids_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::pair<uint64_t, int64_t>> remote_directory_times_ ABSL_GUARDED_BY(mutex_);
   std::counting_semaphore<> large_job_slots_{static_cast<ptrdiff_t>(transfer_.job_count)};
   ParallelJobs jobs_{std::min(kMaxThreadCount, kSmallJobFactor* transfer_.job_count)};

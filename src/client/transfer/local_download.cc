@@ -35,10 +35,12 @@ absl::Status CheckDestination(const std::string& path, bool overwrite) {
 
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
                                         const std::string& local_path,
-                                        const DownloadOptions& options) {
+                                        const DownloadOptions& options,
+                                        const std::optional<LocalFileIdentity>& replaced_file) {
   RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
   BlockingExecutor executor(ClientLoop::FromClient(client), options.transfer.stop_token);
-  LocalPartialFile output(local_path, options.overwrite, options.transfer.stop_token);
+  LocalPartialFile output(local_path, options.overwrite, replaced_file,
+                          options.transfer.stop_token);
   ASSIGN_OR_RETURN(FileInfo file, BlockingExecutor::RunTransfer(DownloadToFile(
                                       {executor, options.transfer}, source, output)));
   if (options.sync_directory) RETURN_IF_ERROR(SyncParentDirectory(local_path));
@@ -51,7 +53,8 @@ Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, std::s
       std::move(options.transfer),
       [file, local_path, overwrite = options.overwrite, sync_directory = options.sync_directory](
           Client& client, const TransferOptions& transfer) {
-        return DownloadToPath(client, file, local_path, {overwrite, transfer, sync_directory});
+        return DownloadToPath(client, file, local_path, {overwrite, transfer, sync_directory},
+                              FindFileIdentity(local_path));
       });
 }
 

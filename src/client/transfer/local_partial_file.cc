@@ -70,11 +70,13 @@ bool IsPartialFileName(std::string_view name) {
   return name.starts_with('.') && name.ends_with(kPartialSuffix);
 }
 
-LocalPartialFile::LocalPartialFile(fs::path final_path, bool overwrite, std::stop_token stop_token)
+LocalPartialFile::LocalPartialFile(fs::path final_path, bool overwrite,
+                                   const std::optional<LocalFileIdentity>& replaced_file,
+                                   std::stop_token stop_token)
     : final_path_(std::move(final_path)),
       overwrite_(overwrite),
       stop_token_(std::move(stop_token)),
-      replaced_file_(FindFileIdentity(final_path_)) {}
+      replaced_file_(replaced_file) {}
 
 absl::StatusOr<uint64_t> LocalPartialFile::OpenExclusively(const FileInfo& source) {
   ASSIGN_OR_RETURN(std::optional<uint64_t> size, OpenWithLock(source));

@@ -24,7 +24,9 @@ namespace rackfs {
 // Thread ownership: ReadBytes() and WriteBytes() may be concurrent.
 class LocalPartialFile final : public PartialFile {
  public:
-  LocalPartialFile(std::filesystem::path final_path, bool overwrite, std::stop_token stop_token);
+  LocalPartialFile(std::filesystem::path final_path, bool overwrite,
+                   const std::optional<LocalFileIdentity>& replaced_file,
+                   std::stop_token stop_token);
 
   absl::StatusOr<uint64_t> OpenExclusively(const FileInfo& source) override;
   absl::StatusOr<Buffer> ReadBytes(uint64_t offset, uint64_t length) override;

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/transfer/local_rename.h"
 #include "rackfs/client.h"
 
 // Client::UploadFile() and Client::DownloadFile() for paths, on the calling thread. A thread of
@@ -14,9 +15,11 @@ absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local
                                         const PublishOptions& target,
                                         const TransferOptions& options);
 
+// With `options.overwrite`, replaces no other file than `replaced_file`.
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
                                         const std::string& local_path,
-                                        const DownloadOptions& options);
+                                        const DownloadOptions& options,
+                                        const std::optional<LocalFileIdentity>& replaced_file);
 
 // Returns true if the download of another file may use `name` in the same directory.
 bool IsPartialFileName(std::string_view name);

@@ -60,12 +60,7 @@ Task<absl::Status> ExpectPresentEntry(TransferExecutor& executor, PublishOptions
       co_await executor.StartOperation(executor.GetCore().GetFileInfo(target.path));
   if (!file.ok() && !absl::IsNotFound(file.status())) co_return file.status();
   target.expected_file_id = file.ok() ? file->file_id : 0;
-  const std::optional<uint64_t> version = GetDetail(file.status(), ErrorDetail::kNamespaceVersion);
-  if (version && !IsLogIndexVersion(*version) && !target.absent_since_version) {
-    target.absent_since_version = version;
-    // An upload can outlast the history of removals.
-    target.ignores_evicted_removals = true;
-  }
+  ExpectNoRemoval(file.status(), target);
   co_return absl::OkStatus();
 }
 
@@ -331,6 +326,15 @@ Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSou
                                               std::shared_ptr<StreamWriter> writer) {
   Upload upload(context, source);
   co_return co_await upload.WriteSequentially(std::move(writer));
+}
+
+void ExpectNoRemoval(const absl::Status& lookup_status, PublishOptions& target) {
+  const std::optional<uint64_t> version = GetDetail(lookup_status, ErrorDetail::kNamespaceVersion);
+  if (version && !IsLogIndexVersion(*version) && !target.absent_since_version) {
+    target.absent_since_version = version;
+    // An upload can outlast the history of removals.
+    target.ignores_evicted_removals = true;
+  }
 }
 
 absl::Status MarkInputConsumed(const absl::Status& error, std::string_view source_name) {

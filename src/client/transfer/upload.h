@@ -46,6 +46,9 @@ Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSo
 Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSource& source,
                                               std::shared_ptr<StreamWriter> writer);
 
+// If a lookup has found `target.path` absent, adds the condition that it has no later removal.
+void ExpectNoRemoval(const absl::Status& lookup_status, PublishOptions& target);
+
 // Makes a retryable `error` final, for an operation that has read from `source_name` what a
 // repetition cannot read again.
 absl::Status MarkInputConsumed(const absl::Status& error, std::string_view source_name);

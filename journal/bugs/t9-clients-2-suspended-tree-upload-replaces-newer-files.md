@@ -1,0 +1,15 @@
+# A suspended `put -r --overwrite` replaces the files of a later upload
+
+**Found by** a model that tested the clients. It stopped an upload, stored a newer tree at the same path, and continued the first. Four of six files returned to their old content.
+
+**Cause.** The upload of each file looked up the file to replace only when its own turn came.
+
+**Fix.** Before its first transfer, the command records the ids of the existing files in `OriginalFiles`, and each publication expects that id or no file.
+Symbolic links use the same code, and so also get the condition `absent_since_version`, which they lacked.
+
+**Test.** `test_upload_keeps_the_files_of_a_later_one`.
+
+**Cost.** With `--overwrite` and an existing destination, the first transfer waits for one query for each entry. An existing file takes about 20 bytes.
+
+**Open.** A path that others create and remove again before its turn is recreated: `tree_upload_does_not_recreate_a_removed_file`. One `absent_since_version` for
+the whole tree was not built: the removal history has 32-bit hashes, so the removals of a long copy would fail unrelated files of a large tree.

@@ -1,0 +1,99 @@
+"""Other commands change the source or the destination of a tree copy."""
+
+import contextlib
+
+import pytest
+
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, wait_until
+from mounts import pause_process
+
+NAMES = [str(index) for index in range(5)]
+# Larger files than 1 MiB are copied one at a time.
+FILE_BYTES = MIB + 1
+
+
+def create_tree(root, byte):
+    (root / "inner").mkdir(parents=True)
+    for name in NAMES:
+        (root / "inner" / name).write_bytes(byte * FILE_BYTES)
+    return root
+
+
+def store_tree(cluster, path, byte):
+    cluster.run_command("mkdir", "-p", f"{path}/inner")
+    for name in NAMES:
+        cluster.write_file(f"{path}/inner/{name}", byte * FILE_BYTES)
+
+
+def start_slow_copy(cluster, command, *arguments):
+    return cluster.start_command(command, "-r", "-j1", "--bwlimit=1MB/s", *arguments)
+
+
+def count_files(cluster, path):
+    """Counts the files of FILE_BYTES below `path`, which may be absent."""
+    if cluster.try_command("stat", path).returncode != 0:
+        return 0
+    return sum(entry["type"] == "file" and entry["size"] == FILE_BYTES
+               for entry in cluster.get_report("ls", "-r", path))
+
+
+def exchange_paths(cluster, first, second):
+    for source, destination in (first, f"{first}.old"), (second, first), (f"{first}.old", second):
+        cluster.run_command("mv", source, destination)
+
+
+@contextlib.contextmanager
+def suspend_copy(process, has_progress):
+    with process:
+        wait_until(has_progress)
+        with pause_process(process):
+            yield
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("has_original", [False, True])
+def test_download_keeps_a_newer_local_file(shared_cluster, directory, tmp_path, has_original):
+    store_tree(shared_cluster, directory, b"a")
+    first, last = (tmp_path / "inner" / NAMES[index] for index in (0, -1))
+    if has_original:
+        create_tree(tmp_path, b"b")
+        first.unlink()
+    download = start_slow_copy(shared_cluster, "get", "--overwrite", f"{directory}/.", tmp_path)
+    with suspend_copy(download, first.exists):
+        (tmp_path / "newer").write_bytes(b"newer")
+        (tmp_path / "newer").rename(last)
+    assert [(last.parent / name).read_bytes()[:1] for name in NAMES] == [b"a"] * 4 + [b"n"]
+    assert download.returncode == 1
+
+
+@pytest.mark.parametrize("has_original", [False, True])
+def test_upload_keeps_the_files_of_a_later_one(shared_cluster, directory, tmp_path, has_original):
+    older, newer = create_tree(tmp_path / "older", b"a"), create_tree(tmp_path / "newer", b"b")
+    if has_original:
+        shared_cluster.run_command("mkdir", f"{directory}/inner")
+        for name in NAMES:
+            shared_cluster.write_file(f"{directory}/inner/{name}", b"original")
+    upload = start_slow_copy(shared_cluster, "put", "--overwrite", f"{older}/.", directory)
+    with suspend_copy(upload, lambda: count_files(shared_cluster, directory)):
+        shared_cluster.run_command("put", "-r", "--overwrite", f"{newer}/.", directory)
+    assert {shared_cluster.read_file(f"{directory}/inner/{name}")[:1] for name in NAMES} == {b"b"}
+
+
+@pytest.mark.parametrize("renamed", ["tree", "tree/inner"])
+def test_upload_does_not_split_its_tree(shared_cluster, directory, tmp_path, renamed):
+    upload = start_slow_copy(shared_cluster, "put", create_tree(tmp_path / "tree", b"a"), directory)
+    paths = f"{directory}/{renamed}", f"{directory}/renamed"
+    with suspend_copy(upload, lambda: count_files(shared_cluster, directory)):
+        shared_cluster.run_command("mv", *paths)
+    is_split = all(count_files(shared_cluster, path) for path in paths)
+    assert upload.returncode == int(is_split)
+
+
+@pytest.mark.parametrize("suffix", ["", "/inner"])
+def test_download_does_not_mix_two_trees(shared_cluster, directory, tmp_path, suffix):
+    store_tree(shared_cluster, f"{directory}/a", b"a")
+    store_tree(shared_cluster, f"{directory}/b", b"b")
+    download = start_slow_copy(shared_cluster, "get", f"{directory}/a", tmp_path)
+    with suspend_copy(download, (tmp_path / "a/inner/0").exists):
+        exchange_paths(shared_cluster, f"{directory}/a{suffix}", f"{directory}/b{suffix}")
+    assert download.returncode == 1
