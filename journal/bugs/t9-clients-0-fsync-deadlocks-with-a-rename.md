@@ -7,9 +7,9 @@ Both calls, and every later listing of the root, blocked until `umount -f`. Rele
 The probe needs the root's lock to look up the probe directory, which only an earlier probe or the lookup of a subdirectory had cached.
 
 **Fix.** An `open` for writing caches the probe directory. Because the kernel can evict it, `fsync` and attribute changes wait for a probe for at most 10 s,
-as extending writes already did. The wait of attribute changes was found by reading and has no test.
+as extending writes already did. A truncation of a file that is open under two names had the same deadlock.
 
-**Tests.** `test_mount_root_lock.py`. Both cases hang without the fix.
+**Tests.** `test_mount_root_lock.py`. All cases hang without the fix.
 
 **Cost.** At most one more lookup every 10 s, which does not reach the masters.
 

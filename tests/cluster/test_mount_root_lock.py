@@ -58,3 +58,22 @@ def test_fsync_does_not_wait_for_a_rename(cluster, tmp_path):
 
 def test_fsync_beside_a_rename_completes_after_an_eviction(cluster, tmp_path):
     measure_fsync_beside_a_rename(cluster, tmp_path / "mount", evicts_dentries=True)
+
+
+def test_truncation_of_a_file_with_two_nodes_completes_beside_a_rename(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/first", bytes(100))
+    servers, root = cluster.get_nodes(role="chunkserver"), tmp_path / "mount"
+    with ExitStack() as stack, ThreadPoolExecutor() as executor, run_abortable_mount(cluster, root):
+        stack.enter_context(open_descriptor(root / "first", os.O_RDONLY))
+        cluster.run_command("mv", "/first", "/second")
+        writer = stack.enter_context(open_descriptor(root / "second", os.O_WRONLY))
+        with ExitStack() as pauses:
+            for server in servers:
+                pauses.enter_context(pause_process(server))
+            os.pwrite(writer, b"1", 0)
+            calls = [start_blocking_call(executor, os.ftruncate, writer, 10),
+                     start_blocking_call(executor, os.rename, root / "second", root / "third")]
+        for call in calls:
+            call.result(3 * STALL_SECONDS)
+        stack.close()
