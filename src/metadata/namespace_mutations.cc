@@ -136,7 +136,8 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   const std::optional<ResolvedPath> parent =
       request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
   // Below level 3 an emptied parent is pruned by a removal of its own. Its entries stay absent.
-  const bool is_pruning = !tables_.cluster.HasFeatureLevel(kFeatureLevel3) && is_directory &&
+  const bool is_pruning = !tables_.cluster.HasFeatureLevel(kFeatureLevel3) &&
+                          request.expected_kind() == proto::Remove::KIND_DIRECTORY &&
                           request.purge() && !request.recursive() && path.components.size() > 1;
   RecordRemoval(path, is_pruning);
   if (parent) RecordDirectoryChange(*parent);
@@ -170,7 +171,8 @@ void Mutation::RecordRemoval(const ResolvedPath& path, bool is_pruning) {
   RemovalHistory& history = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
                                 ? tables_.removal_history
                                 : tables_.unreplicated_removals;
-  if (!is_pruning) history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
+  history.AddRemoval(path.team_id, is_pruning ? GetAttributePath(path.components) : path.components,
+                     tables_.last_sequence);
   if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3) && tables_.inodes[path.slot].IsDirectory()) {
     tables_.unreplicated_directory_changes.AddRemoval(path.team_id, path.components,
                                                       tables_.cluster.GetLogIndex());

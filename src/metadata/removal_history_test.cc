@@ -110,12 +110,13 @@ TEST_F(OlderVersionTest, PathStaysAbsentWhenItsEmptiedParentIsPruned) {
     return GetState().HasStayedAbsent(kAdministratorTeamId, {path, version});
   };
   ASSERT_OK(Mutate("remove {path: '/top/a/other'}"));
-  ASSERT_OK(Mutate("remove {path: '/top/a' purge: true}"));
+  ASSERT_OK(Mutate("remove {path: '/top/a' purge: true expected_kind: KIND_DIRECTORY}"));
+  EXPECT_FALSE(has_stayed_absent("/top/a"));
   EXPECT_TRUE(has_stayed_absent("/top/a/file"));
   EXPECT_FALSE(has_stayed_absent("/top/a/other"));
 
   // A bucket is never pruned.
-  ASSERT_OK(Mutate("remove {path: '/top' purge: true}"));
+  ASSERT_OK(Mutate("remove {path: '/top' purge: true expected_kind: KIND_DIRECTORY}"));
   EXPECT_FALSE(has_stayed_absent("/top/a/file"));
 }
 

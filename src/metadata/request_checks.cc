@@ -92,10 +92,11 @@ absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
 
 bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& condition) {
   const auto path = ResolvePath(tables, caller, condition.path, proto::ACCESS_LEVEL_WRITE);
+  // A pruning is recorded under the attribute path, so that it concerns no descendant.
   return path.ok() && !path->IsPresent() &&
-         !tables.unreplicated_removals.MayHaveRemoval(path->team_id, path->components,
-                                                      condition.version,
-                                                      condition.ignores_evicted_removals);
+         !tables.unreplicated_removals.MayHaveRemoval(
+             path->team_id, GetAttributePath(path->components), condition.version,
+             condition.ignores_evicted_removals);
 }
 
 absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,

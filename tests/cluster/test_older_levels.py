@@ -136,3 +136,29 @@ def test_put_detects_an_edit_of_a_source_without_a_change_time(cluster, tmp_path
         error = upload.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[1]
 
     assert upload.returncode == 1 and b"changed during the upload" in error
+
+
+def test_overwrite_at_level_2_recreates_no_purged_directory_path(cluster):
+    start_upgraded_cluster(cluster, "0.2.0")
+
+    def purge_directory():
+        cluster.run_command("mkdir", "/bucket/name")
+        cluster.run_command("rm", "--purge", "/bucket/name")
+
+    def delete_key(key):
+        assert gateway.send_request("PUT", f"/bucket/{key}", b"")[0] == 200
+        assert gateway.send_request("DELETE", f"/bucket/{key}")[0] == 204
+
+    def run_upload(path, apply_removal):
+        with cluster.start_command("put", "-p", "--overwrite", "-", path,
+                                   stdin=subprocess.PIPE) as put:
+            # This exceeds the capacity of the pipe, and `put` reads only after its lookup.
+            put.stdin.write(bytes(4 * MIB))
+            apply_removal()
+        return put.returncode, cluster.list_names("/bucket")
+
+    with Gateway(cluster) as gateway:
+        assert run_upload("/bucket/name", purge_directory) == (1, [])
+        assert run_upload("/bucket/name/file", purge_directory) == (1, [])
+        assert run_upload("/bucket/name", lambda: delete_key("name/")) == (1, [])
+        assert run_upload("/bucket/name/file", lambda: delete_key("name/other")) == (0, ["name"])

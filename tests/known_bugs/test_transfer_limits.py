@@ -51,24 +51,6 @@ def test_overwrite_under_masters_of_0_2_0_recreates_no_removed_path(cluster):
     check_promise("file" not in cluster.list_names("/"), "put recreated the removed path")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_overwrite_at_level_2_recreates_no_purged_directory_path(cluster):
-    program = cluster.program
-    start_released_cluster(cluster, "0.2.0")
-    cluster.program = program
-    cluster.stop_nodes()
-    cluster.start_nodes()
-    assert cluster.get_report("status")["feature_level"] == 2
-    cluster.run_command("mkdir", "/top")
-    with cluster.start_command("put", "--overwrite", "-", "/top/name",
-                               stdin=subprocess.PIPE) as put:
-        # This exceeds the capacity of the pipe, and `put` reads only after its lookup.
-        put.stdin.write(bytes(4 * MIB))
-        cluster.run_command("mkdir", "/top/name")
-        cluster.run_command("rm", "--purge", "/top/name")
-    check_promise("name" not in cluster.list_names("/top"), "put recreated the purged path")
-
-
 @pytest.mark.root
 @pytest.mark.skipif(not os.path.exists("/dev/userfaultfd"), reason="needs /dev/userfaultfd")
 def test_upload_waits_for_a_direct_write(shared_cluster, directory, tmp_path):
