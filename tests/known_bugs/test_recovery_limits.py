@@ -251,3 +251,20 @@ def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluste
 
     result = cluster.try_command("mkdir", "/after", "--timeout=4s")
     check_promise(result.returncode == 0, f"the accepted group refused a mkdir: {result.stderr}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_five_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(cluster):
+    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=1")
+    survivor, faulty, absent = cluster.get_nodes(role="master")[:3]
+    cluster.stop_nodes()
+    save_disks([faulty])
+    recover_from_survivor(cluster, survivor)
+    cluster.run_command("wait-healthy")
+    kill_nodes(cluster)
+    roll_back_disks([faulty])
+
+    start_nodes_except(cluster, cluster.get_nodes(rack=absent.rack))
+
+    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
+    check_promise(result.returncode == 0, f"four masters refused a mkdir: {result.stderr}")
