@@ -20,22 +20,45 @@ constexpr Duration kRetryDelay = 100ms;
 
 using SnapshotConsumer = std::function<Task<absl::Status>(SnapshotDownload& download)>;
 
-// Asks `address` for a read index, unless `read_index` is known, and downloads a snapshot from it.
+SnapshotDownload::Options MakeDownloadOptions(const PaxosOptions& options, Address address,
+                                              LogIndex minimum_index) {
+  return {.address = std::move(address),
+          .envelope = MakeEnvelope(options.cluster_id),
+          .minimum_index = minimum_index,
+          .bytes_per_second = options.settings.snapshot_transfer_rate,
+          .timeout = kCallTimeout};
+}
+
+// Confirms that `address` leads, sets `read_position` unless it is known, and downloads a snapshot.
 Task<absl::Status> TryDownload(Runtime& runtime, RpcClient& rpc_client, const PaxosOptions& options,
-                               Address address, LogIndex& read_index,
+                               Address address, LogPosition& read_position,
                                const SnapshotConsumer& consume_snapshot) {
   wire::ReadIndexRequest request;
   *request.mutable_envelope() = MakeEnvelope(options.cluster_id);
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await rpc_client.Call(kReadIndexMethod, address, request,
                                                {.deadline = runtime.GetTime() + kCallTimeout}));
-  if (read_index == 0) read_index = reply.header.index();
+  if (read_position.index == 0)
+    read_position = {Decode(reply.header.ballot()), reply.header.index()};
   SnapshotDownload download(runtime, rpc_client,
-                            {.address = address,
-                             .envelope = request.envelope(),
-                             .minimum_index = read_index,
-                             .bytes_per_second = options.settings.snapshot_transfer_rate,
-                             .timeout = kCallTimeout});
+                            MakeDownloadOptions(options, address, read_position.index));
+  co_return co_await consume_snapshot(download);
+}
+
+Task<absl::Status> TryFollowerDownload(Runtime& runtime, RpcClient& rpc_client,
+                                       const PaxosOptions& options, Address address,
+                                       LogPosition read_position,
+                                       const SnapshotConsumer& consume_snapshot) {
+  SnapshotDownload download(runtime, rpc_client,
+                            MakeDownloadOptions(options, address, read_position.index));
+  CO_ASSIGN_OR_RETURN(const Buffer piece, co_await download.ReadPiece(0));
+  SnapshotParser parser(nullptr);
+  CO_RETURN_IF_ERROR(parser.AddBytes(piece.GetView()));
+  // Indexes are reused after a restore or rollback, so only the ballot identifies the leader's log.
+  if (parser.GetInfo().last.ballot != read_position.ballot || read_position.ballot == Ballot()) {
+    co_return absl::UnavailableError("snapshot has another ballot than the read index: address=" +
+                                     address);
+  }
   co_return co_await consume_snapshot(download);
 }
 
@@ -46,26 +69,41 @@ Task<absl::Status> DownloadSnapshot(Runtime& runtime, RpcClient& rpc_client,
                                     SnapshotConsumer consume_snapshot) {
   const std::vector<Member>& members = options.initial_members;
   CO_RETURN_IF_ERROR(ValidateMembers(members));
-  LogIndex read_index = 0;
+  LogPosition read_position;
   TimePoint deadline = runtime.GetTime() + timeout;
   std::optional<Address> leader_hint;
   std::map<Address, uint64_t> progress_counts;
+  const auto record_progress = [&](const Address& address, const absl::Status& status) {
+    const std::optional<uint64_t> count = GetDetail(status, ErrorDetail::kProgressCount);
+    if (!count || std::exchange(progress_counts[address], *count) == *count) return false;
+    deadline = runtime.GetTime() + timeout;
+    return true;
+  };
+  // The followers are asked too while the leader's snapshot does not advance, as on a full disk.
+  const Duration stall_timeout = timeout / 4;
+  TimePoint stall_deadline = runtime.GetTime() + stall_timeout;
   for (size_t attempt = 0;; ++attempt) {
     const Address address = leader_hint.value_or(members[attempt % members.size()].address);
-    const absl::Status status =
-        co_await TryDownload(runtime, rpc_client, options, address, read_index, consume_snapshot);
+    const absl::Status status = co_await TryDownload(runtime, rpc_client, options, address,
+                                                     read_position, consume_snapshot);
     if (status.ok()) co_return status;
-    const std::optional<uint64_t> progress_count = GetDetail(status, ErrorDetail::kProgressCount);
-    if (progress_count &&
-        std::exchange(progress_counts[address], *progress_count) != *progress_count) {
-      deadline = runtime.GetTime() + timeout;
+    const bool is_snapshot_pending = GetDetail(status, ErrorDetail::kProgressCount).has_value();
+    if (record_progress(address, status) || !is_snapshot_pending) {
+      stall_deadline = runtime.GetTime() + stall_timeout;
     }
     const bool is_retryable =
         absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
     if (!is_retryable || runtime.GetTime() >= deadline) {
       co_return AddContext(status, "export backup");
     }
-    leader_hint = progress_count ? address : GetLeaderHint(status);
+    for (const Member& member : members) {
+      if (runtime.GetTime() <= stall_deadline || member.address == address) continue;
+      const absl::Status follower_status = co_await TryFollowerDownload(
+          runtime, rpc_client, options, member.address, read_position, consume_snapshot);
+      if (follower_status.ok()) co_return follower_status;
+      record_progress(member.address, follower_status);
+    }
+    leader_hint = is_snapshot_pending ? address : GetLeaderHint(status);
     co_await runtime.Sleep(kRetryDelay);
   }
 }

@@ -108,6 +108,22 @@ TEST_F(BackupTest, ExportOutlastsItsTimeoutWhileTheSnapshotAdvances) {
   EXPECT_OK(Export());
 }
 
+TEST_F(BackupTest, ExportUsesAFollowerIfTheLeaderLacksSpace) {
+  group_.SetSnapshotPaddingBytes(8 * kMiB);
+  StartGroup(1);
+  ASSERT_OK(Export());
+  SimulatedMaster& leader = group_.WaitForLeader();
+  leader.disk.GetConditions().capacity_bytes = leader.disk.GetUsedBytes() + kMiB;
+  group_.CommitCommands(4);
+  ASSERT_OK(Export());
+  EXPECT_EQ(group_.FindLeader(), &leader);
+
+  WipeAllDisks();
+  ASSERT_OK(RestoreBackup(masters_[&leader == &masters_[0] ? 1 : 0]));
+  group_.StartAll();
+  EXPECT_EQ(GetLeaderCommandCount(), 5U);
+}
+
 TEST_F(BackupTest, ReplacesAnEarlierBackupButNotALaterOne) {
   StartGroup(5);
   ASSERT_OK(Export());

@@ -1,0 +1,14 @@
+# No backup succeeded while the leader had no space for a snapshot
+
+**Found by** a model that tested the operator's tools (`backup_fails_if_leader_lacks_space.py`).
+
+**How it showed.** Each `master-state backup` ended with "snapshot is not ready", although four followers had space.
+
+**Cause.** The backup asked only the leader, which keeps leading while its log writes succeed.
+
+**Fix.** Once the leader's snapshot has not advanced for a quarter of the timeout, the backup also asks the other masters of its configuration. It accepts
+their snapshot only if it reaches the read index under the same ballot, since a master of another history can have other commands at that index.
+
+**Cost.** In that case each follower writes a snapshot, and a silent one delays the command by 5 s for each attempt. An election before that snapshot can still cause a timeout.
+
+**Test.** `BackupTest.ExportUsesAFollowerIfTheLeaderLacksSpace` failed before the fix.
