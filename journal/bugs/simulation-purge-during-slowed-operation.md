@@ -6,8 +6,9 @@
 
 **Cause.** The test was wrong, [as for reads](simulation-reads-during-two-slowed-disks.md). A slowdown of 9 s kept the disk busy until 245 s. Its replicas were gone within 4 s of that.
 
-**Fix.** The check lasts until 20 s after the last slowed operation, if that is later than its three minutes.
+**Fix.** A disk that is still stalled near the end of the three minutes has until 20 s after the last slowed operation. The first version extended the limit of the whole check,
+which a model that reviewed it rejected: a stalled disk could then have blocked the deletions of the others.
 
-**Cost.** Only such runs get more time.
+**Cost.** Only such disks get more time.
 
 **Test.** The seed failed before the fix and passes with it. It is not pinned, because later changes alter its schedule.

@@ -11,6 +11,7 @@ slowed operations only if a rack was lost.
 **Fix.** The verification starts once fewer than three racks are lost, damaged or in a slowed operation. That also removes the wait where a rack is lost and only one other
 is affected. Ending the operations with their fault was rejected, because it would remove the longest stalls from all seeds.
 
-**Cost.** None. The faults, the reads and their checks are unchanged.
+**Cost.** The faults, the reads and their checks are unchanged. With three affected racks, the reads start later even if every chunk has a usable replica. A model that
+reviewed the change found that acceptable.
 
 **Test.** `simulation_slowed_disks` runs the seed, which failed before the fix. A later change can alter its schedule.

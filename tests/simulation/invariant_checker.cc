@@ -116,7 +116,7 @@ absl::Status InvariantChecker::CheckMastersCaughtUp() {
   return absl::OkStatus();
 }
 
-absl::Status InvariantChecker::CheckDisksAreEmpty() {
+absl::Status InvariantChecker::CheckDisksAreEmpty(TimePoint max_slowdown_end_time) {
   const ClusterState* state = FindCurrentState();
   if (state == nullptr) return absl::InternalError("no master has the newest state");
   if (state->GetChunks().GetChunkCount() > 0) {
@@ -134,6 +134,7 @@ absl::Status InvariantChecker::CheckDisksAreEmpty() {
   }
   for (const ServerNode& node : cluster_.GetNodes()) {
     for (const SimulatedDisk* disk : node.disks) {
+      if (disk->GetSlowedOperationEndTime() > max_slowdown_end_time) continue;
       for (const std::string& path : disk->ListFiles()) {
         if (node.is_master || path.find('/') == std::string::npos) continue;
         return absl::InternalError(absl::StrFormat("replica remains after purge: server=%s path=%s",

@@ -45,7 +45,8 @@ class InvariantChecker {
   absl::Status CheckMastersCaughtUp();
 
   // Checks that neither the masters nor any disk knows of a chunk.
-  absl::Status CheckDisksAreEmpty();
+  // Skips the disks with a slowed operation that ends after `max_slowdown_end_time`.
+  absl::Status CheckDisksAreEmpty(TimePoint max_slowdown_end_time = kNoDeadline);
 
  private:
   // Returns the newest state, or null if every running master is behind a state seen earlier.

@@ -203,8 +203,13 @@ class Simulation {
     RETURN_IF_ERROR(CloseClient(client));
     // The replicas of a lost history are never deleted.
     if (is_history_replaced_) return absl::OkStatus();
-    return WaitForCondition(&InvariantChecker::CheckDisksAreEmpty,
-                            GetSlowdownEndTime() + kLateDeletionTimeout);
+    const TimePoint deadline = world_.GetTime() + kRecoveryTimeout;
+    RETURN_IF_ERROR(WaitForCondition([&](InvariantChecker& checker) {
+      return checker.CheckDisksAreEmpty(deadline - kLateDeletionTimeout);
+    }));
+    return WaitForCondition(
+        [](InvariantChecker& checker) { return checker.CheckDisksAreEmpty(); },
+        std::max(deadline, GetSlowdownEndTime() + kLateDeletionTimeout) - world_.GetTime());
   }
 
   void ScheduleSavingOfMasterDisks() {
@@ -416,11 +421,11 @@ class Simulation {
     return AddContext(*client.RunTask(result.TakeValue()), description);
   }
 
-  absl::Status WaitForCondition(absl::Status (InvariantChecker::*check)(),
-                                TimePoint min_deadline = {}) {
-    const TimePoint deadline = std::max(min_deadline, world_.GetTime() + kRecoveryTimeout);
+  absl::Status WaitForCondition(absl::FunctionRef<absl::Status(InvariantChecker&)> check,
+                                Duration timeout = kRecoveryTimeout) {
+    const TimePoint deadline = world_.GetTime() + timeout;
     while (true) {
-      absl::Status status = (checker_.*check)();
+      absl::Status status = check(checker_);
       if (status.ok() || world_.GetTime() >= deadline || !context_.GetViolation().ok())
         return status;
       world_.RunFor(kAuditInterval);
