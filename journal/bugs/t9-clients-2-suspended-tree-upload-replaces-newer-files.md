@@ -11,5 +11,8 @@ Symbolic links use the same code, and so also get the condition `absent_since_ve
 
 **Cost.** With `--overwrite` and an existing destination, the first transfer waits for one query for each entry. An existing file takes about 20 bytes.
 
-**Open.** A path that others create and remove again before its turn is recreated: `tree_upload_does_not_recreate_a_removed_file`. One `absent_since_version` for
-the whole tree was not built: the removal history has 32-bit hashes, so the removals of a long copy would fail unrelated files of a large tree.
+**Open.** A path that others create and remove again before its turn is recreated: `tree_upload_does_not_recreate_a_removed_file`.
+
+**Failed attempt.** Every new file got the `absent_since_version` of the first lookup of the copy. That passed the test, but the removal history has only the CRC32C of a path:
+the removal of an unrelated path, chosen to have the same CRC32C, ended an upload with status 1 and four of five files. After 65,536 removals by the team during a copy,
+one new file in 65,536 would fail by chance, so most uploads of a larger tree would. A fix needs wider keys in the replicated history, which still omits older removals.
