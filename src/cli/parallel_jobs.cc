@@ -45,6 +45,11 @@ absl::Status ParallelJobs::AddJob(std::function<absl::Status()> job) {
   return stopping_error_;
 }
 
+absl::Status ParallelJobs::GetStoppingError() {
+  const MutexLock lock(mutex_);
+  return stopping_error_;
+}
+
 absl::Status ParallelJobs::Finish() {
   {
     const MutexLock lock(mutex_);

@@ -27,6 +27,9 @@ class ParallelJobs {
   // Waits for queue space and adds `job`. Returns the stopping error instead, if there is one.
   absl::Status AddJob(std::function<absl::Status()> job);
 
+  // Jobs may call this too.
+  absl::Status GetStoppingError();
+
   // Waits for all jobs. Returns the stopping error, or else an error if any job has failed.
   absl::Status Finish();
 

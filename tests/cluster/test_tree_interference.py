@@ -1,6 +1,9 @@
-"""Other commands change the source or the destination of a tree copy."""
+"""Other commands, or faults, interfere with a tree copy."""
 
 import contextlib
+import os
+import signal
+import time
 
 import pytest
 
@@ -97,3 +100,25 @@ def test_download_does_not_mix_two_trees(shared_cluster, directory, tmp_path, su
     with suspend_copy(download, (tmp_path / "a/inner/0").exists):
         exchange_paths(shared_cluster, f"{directory}/a{suffix}", f"{directory}/b{suffix}")
     assert download.returncode == 1
+
+
+def test_tree_upload_needs_no_timeout_for_each_directory_level(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    root = tmp_path / "source"
+    for index in range(250):
+        root.joinpath(str(index), *["child"] * 19).mkdir(parents=True)
+    masters = cluster.get_nodes(role="master")
+
+    def kill_masters_if_started(upload):
+        with pause_process(upload):
+            if not cluster.try_command("ls", "/tree").stdout:
+                return False
+            for master in masters:
+                os.kill(master.pid, signal.SIGKILL)
+            return True
+
+    with cluster.start_command("put", "-r", root, "/tree", "--timeout=3s") as upload:
+        wait_until(lambda: kill_masters_if_started(upload))
+        fault_time = time.monotonic()
+    assert upload.returncode != 0
+    assert time.monotonic() - fault_time < 15

@@ -113,6 +113,7 @@ class TreeCopier {
       ancestor_jobs.push_back(completion->get_future().share());
       RETURN_IF_ERROR(AddJob(size, [=, this, completion = std::move(completion)] {
         if (parent_job.valid()) parent_job.wait();
+        RETURN_IF_ERROR(jobs_.GetStoppingError());
         return is_directory ? CreateRemoteDirectory(path) : UploadFile(path, status);
       }));
     }
