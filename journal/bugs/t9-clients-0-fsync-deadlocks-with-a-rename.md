@@ -15,3 +15,7 @@ as extending writes already did. A truncation of a file that is open under two n
 
 **Open.** After an eviction, the same calls stall for 10 s, during which the kernel keeps its old size: `fsync_does_not_wait_for_a_rename_after_an_eviction`.
 A descriptor would pin the name, but would make an unmount fail with `EBUSY`, so that was not built.
+
+**Attempt.** A probe thread held an `O_PATH` descriptor of the probe directory through the detached clone of the mount, which causes no `EBUSY`.
+The stall disappeared, and the tests of the mount's exit, resources and lost paths passed once. It was left out: the clone needs `CAP_SYS_ADMIN`, so other mounts
+would still stall, and the end of every privileged mount would depend on one more thread, which was not tested under load.
