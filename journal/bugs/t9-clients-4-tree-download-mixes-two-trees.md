@@ -10,3 +10,7 @@
 
 **Open.** The check misses a replacement that is undone or removed before the copy ends: `tree_download_detects_two_exchanges`. Opening each file by its listed id was
 not built, because a file that is replaced after the listing would then be read from the trash, or fail after a purge.
+
+**Failed attempt.** If a downloaded file had another id than its listed one, the id of its parent was checked at once. The exchanges of the test then gave status 1.
+But with the second exchange during the transfer of the first file of the other tree, the copy still ended with status 0 and that file. Ids cannot distinguish this from
+an overwrite of the file, which must not fail a copy. `ancestor_move_time_unix_ns` could, but only at level 3 and only for a rename; that was not built.
