@@ -160,8 +160,9 @@ Task<absl::Status> LogStore::AppendToNewSegment(std::string payload) {
   zeroed_length_ = 0;
   is_segment_closed_ = false;
   const std::string path = GetSegmentPath(file_id_);
-  CO_ASSIGN_OR_RETURN(
-      file_, co_await disk_.OpenFile(path, {.mode = OpenMode::kCreateNew, .use_direct_io = true}));
+  const OpenOptions options = {
+      .mode = OpenMode::kCreateNew, .use_direct_io = true, .requires_link = true};
+  CO_ASSIGN_OR_RETURN(file_, co_await disk_.OpenFile(path, options));
   const absl::Status status = co_await AppendToOpenSegment(std::move(payload));
   if (!status.ok()) (co_await disk_.RemoveFile(path)).IgnoreError();
   co_return status;

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import GIB, wait_until
+from test_master_recovery import empty_data_directories
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_LOGFLUSH = 1
@@ -38,3 +39,19 @@ def test_idle_master_reports_its_failed_disk(cluster, create_file_system):
                         if not master["is_recovered"]] == [follower.name], timeout_seconds=15)
     assert follower.name in cluster.get_error("wait-healthy", "--allow-write-outage",
                                               "--timeout=1s")
+
+
+def test_master_with_an_emptied_directory_acknowledges_nothing(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    leader = cluster.get_leader()
+    first, second = (node for node in cluster.get_nodes(role="master") if node.name != leader.name)
+
+    with cluster.pause_nodes(name=first.name):
+        empty_data_directories([first])
+    cluster.run_command("mkdir", "/on-two-masters")
+    wait_until(lambda: [master["name"] for master in cluster.get_report("status")["masters"]
+                        if not master["is_recovered"]] == [first.name], timeout_seconds=15)
+    with cluster.pause_nodes(name=second.name):
+        empty_data_directories([second])
+
+    assert cluster.try_command("mkdir", "/on-one-master", "--timeout=2s").returncode != 0
