@@ -110,3 +110,13 @@ def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, releas
         assert path.stat().st_mtime_ns == attributes.st_mtime_ns
         assert path.stat().st_mode == attributes.st_mode
         assert not path.with_suffix(".tmp").exists()
+
+
+def test_backup_refuses_a_symbolic_link(cluster, backup_command, tmp_path):
+    cluster.run_command(*backup_command)
+    (tmp_path / "backup").rename(tmp_path / "target")
+    (tmp_path / "backup").symlink_to("target")
+
+    assert "is a symbolic link" in cluster.get_error(*backup_command)
+
+    assert (tmp_path / "backup").is_symlink()

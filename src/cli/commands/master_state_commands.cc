@@ -59,6 +59,11 @@ class MasterStateTool {
   ~MasterStateTool() { runtime_.Shutdown(); }
 
   absl::Status CreateBackup(const fs::path& path, Duration timeout) {
+    // The rename would replace the link, and leave the previous backup at its target.
+    if (std::error_code ignored_error; fs::is_symlink(path, ignored_error)) {
+      return absl::FailedPreconditionError(path.string() +
+                                           " is a symbolic link; name its target instead");
+    }
     // The backup holds the names of every team's files.
     umask(S_IRWXG | S_IRWXO);
     ASSIGN_OR_RETURN(const auto output, OpenParentDirectory(path));
