@@ -9,6 +9,7 @@ import pytest
 
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, wait_until
 from mounts import pause_process
+from traced_commands import TracedCommands
 
 NAMES = [str(index) for index in range(5)]
 # Larger files than 1 MiB are copied one at a time.
@@ -122,3 +123,25 @@ def test_tree_upload_needs_no_timeout_for_each_directory_level(cluster, tmp_path
         fault_time = time.monotonic()
     assert upload.returncode != 0
     assert time.monotonic() - fault_time < 15
+
+
+@contextlib.contextmanager
+def suspend_comparison(cluster, source, directory, *options):
+    """Uploads the parent of `source` twice, and holds the second command after its first read()."""
+    arguments = ("put", "-r", *options, f"{source.parent}/.", directory)
+    cluster.run_command(*arguments)
+    with TracedCommands(cluster, source.parent.with_name("trace")) as commands:
+        with commands.suspend_command("read", 2, [], *arguments, traced_path=source) as process:
+            yield process
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("options", [[], ["--overwrite"]])
+def test_upload_detects_a_write_during_a_comparison(shared_cluster, directory, tmp_path, options):
+    source = create_tree(tmp_path, b"a") / "inner" / NAMES[0]
+
+    with (suspend_comparison(shared_cluster, source, directory, *options) as process,
+          source.open("r+b") as file):
+        file.write(b"b")
+
+    assert process.returncode == 1

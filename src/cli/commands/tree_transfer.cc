@@ -64,6 +64,13 @@ absl::StatusOr<struct stat> GetLocalAttributes(const std::string& path, bool der
   return attributes;
 }
 
+// A comparison misses a write to the bytes that it has already read.
+absl::Status CheckSourceUnchanged(const std::string& path, const struct stat& original) {
+  ASSIGN_OR_RETURN(const struct stat current, GetLocalAttributes(path, /*dereference=*/true));
+  if (ToUnixTimeNs(current.st_ctim) == ToUnixTimeNs(original.st_ctim)) return absl::OkStatus();
+  return absl::AbortedError(absl::StrFormat("%s changed during its comparison", path));
+}
+
 absl::StatusOr<Attributes> ReadDirectoryAttributes(const std::string& local_path) {
   ASSIGN_OR_RETURN(const struct stat source, GetLocalAttributes(local_path, /*dereference=*/true));
   Attributes attributes;
@@ -292,11 +299,17 @@ class TreeCopier {
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is not a regular file or a link to one, and was not copied", GetLocalPath(path)));
     }
-    if (transfer_.overwrite && IsCompleteCopy(path)) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const struct stat source,
+                     GetLocalAttributes(GetLocalPath(path), /*dereference=*/true));
+    if (transfer_.overwrite && IsCompleteCopy(path))
+      return CheckSourceUnchanged(GetLocalPath(path), source);
     if (target.overwrite) RETURN_IF_ERROR(original_files_.ExpectRemoteFile(client_, target));
     SetModeAttribute(static_cast<mode_t>(status.permissions()), target.attributes);
-    const absl::Status result = AcceptIdenticalFile(
-        UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status(), path);
+    const absl::Status upload_status =
+        UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status();
+    if (upload_status.ok()) return absl::OkStatus();
+    const absl::Status result = AcceptIdenticalFile(upload_status, path);
+    if (result.ok()) return CheckSourceUnchanged(GetLocalPath(path), source);
     return absl::IsDataLoss(result)
                ? AddHint(result, "`rackfs put --overwrite` restores " + target.path)
                : result;
