@@ -62,6 +62,11 @@ absl::Status AdvisoryLocks::SendPendingRelease(uint64_t owner, TimePoint start_t
 absl::Status AdvisoryLocks::ReleaseDescriptorLocks(uint64_t handle_id) {
   const TimePoint start_time = TimePoint::clock::now();
   const BlockingLock mutex_lock(mutex_);
+  // The kernel gives the owner of a closed open file description to a later one, which must not
+  // inherit the ranges after a failed release.
+  for (auto& [key, owner] : owners_) {
+    if (owner.handle_id == handle_id) owner.has_pending_release = true;
+  }
   // A copy, because SendLock() erases entries.
   for (const auto& [key, owner] : std::map(owners_)) {
     if (owner.handle_id != handle_id) continue;

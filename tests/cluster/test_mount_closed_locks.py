@@ -4,11 +4,12 @@ import contextlib
 import fcntl
 import os
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import CommandLine
+from local_cluster import CommandLine, wait_until
 from mounts import open_descriptor, run_mount, start_blocking_call
 from test_mount_locks import CREATE_FLAGS, FLOCK_FORMAT
 
@@ -69,3 +70,37 @@ def test_lock_request_on_a_reused_descriptor_number_succeeds(mount, command):
     with (open_descriptor(mount / "file", CREATE_FLAGS) as descriptor,
           ThreadPoolExecutor(4) as executor):
         list(executor.map(write_records, range(4)))
+
+
+def reopen_file(descriptor, path):
+    """A lock owner derives from a kernel address, which an immediate open() reuses."""
+    def try_opening():
+        with contextlib.suppress(OSError):
+            return os.open(path, os.O_RDONLY)
+
+    os.close(descriptor)
+    return wait_until(try_opening)
+
+
+def test_new_description_inherits_no_lock_of_a_closed_one(memory_cluster, tmp_path):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=3s") as mount,
+          open_descriptor(mount / "file", CREATE_FLAGS) as observer,
+          ThreadPoolExecutor(2) as executor):
+        holder = os.open(mount / "file", os.O_RDONLY)
+        fcntl.fcntl(holder, fcntl.F_OFD_SETLK, pack_byte_lock(0, fcntl.F_RDLCK))
+        with memory_cluster.pause_nodes(role="master"):
+            call = start_blocking_call(executor, fcntl.fcntl, observer, fcntl.F_OFD_SETLK,
+                                       pack_byte_lock(2))
+            # The release waits for `call` and fails with it. The open() has a later deadline.
+            time.sleep(2)
+            reopening = executor.submit(reopen_file, holder, mount / "file")
+            assert call.exception()
+
+        with open(reopening.result(), "rb") as successor:
+            wait_until(lambda: not executor.submit(
+                fcntl.fcntl, successor, fcntl.F_OFD_SETLK,
+                pack_byte_lock(1, fcntl.F_RDLCK)).exception())
+
+            wait_until(lambda: not is_locked(observer, 0), timeout_seconds=15)
+            assert is_locked(observer, 1)
