@@ -177,7 +177,7 @@ absl::StatusOr<ListingQuery> ParseListingQuery(const Request& request, std::stri
 absl::StatusOr<KeyPage> ListKeys(Client& client, const std::string& bucket,
                                  const ListingQuery& query) {
   const ObjectName root{bucket, query.prefix.substr(0, query.prefix.rfind('/') + 1)};
-  if (root.ValidateName().ok() && query.max_count > 0 &&
+  if (root.ValidateKeyPath().ok() && query.max_count > 0 &&
       (root.key > query.start_after || query.start_after.starts_with(root.key))) {
     TreeWalker walker(client, bucket, query);
     absl::Status status = walker.VisitTree(root.key, query.prefix.substr(root.key.size()));

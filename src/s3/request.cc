@@ -39,6 +39,10 @@ absl::Status ObjectName::ValidateName() const {
     return MakeError("KeyTooLongError", absl::StrFormat("the key has %d bytes, the limit is %d",
                                                         key.size(), kMaxKeyBytes));
   }
+  return ValidateKeyPath();
+}
+
+absl::Status ObjectName::ValidateKeyPath() const {
   if (absl::StrContains(GetPath(), "//")) {
     return absl::InvalidArgumentError(R"(a key must not begin with "/" or contain "//")");
   }

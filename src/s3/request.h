@@ -20,6 +20,8 @@ inline constexpr const char* kNullVersionId = "null";
 struct ObjectName {
   // Returns an error unless the name is exactly one path below the bucket's directory.
   absl::Status ValidateName() const;
+  // The same for a valid `bucket`, without the S3 limit on the length of `key`.
+  absl::Status ValidateKeyPath() const;
 
   // Requires a valid name. The result keeps a trailing slash, which the client library ignores.
   std::string GetPath() const { return "/" + bucket + (key.empty() ? "" : "/" + key); }

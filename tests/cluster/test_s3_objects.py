@@ -340,3 +340,12 @@ def test_conditional_put_onto_a_directory_is_a_key_conflict(gateway, bucket, siz
     for key, expected in ("a", (409, b"KeyConflict")), ("a/b", (412, b"PreconditionFailed")):
         assert gateway.send_request("PUT", f"/{bucket}/{key}", bytes(size),
                                     {"If-None-Match": "*"}) == expected
+
+
+def test_listing_enters_a_prefix_above_the_key_limit(shared_cluster, s3, bucket):
+    prefix = ("x" * 250 + "/") * 5
+    shared_cluster.run_command("mkdir", "-p", f"/{bucket}/{prefix}")
+    shared_cluster.write_file(f"/{bucket}/{prefix}file", b"content")
+
+    assert (s3.list_objects_v2(Bucket=bucket)["Contents"]
+            == s3.list_objects_v2(Bucket=bucket, Prefix=prefix).get("Contents"))
