@@ -91,6 +91,8 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
 }
 
 int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
+  // A frozen cluster compares no inventory, so the replicas in its state may be gone.
+  if (!state_.GetClusterState().CheckNotFrozen().ok()) return 0;
   int64_t time_ms = liveness_.GetClusterTimeMs();
   size_t extent_count = 0;
   state_.VisitExtents(file_id, 0, [&](uint64_t /*file_offset*/, const proto::Extent& extent) {

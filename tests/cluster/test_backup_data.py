@@ -218,3 +218,17 @@ def test_restore_is_accepted_only_after_the_upgrade_of_chunkservers_of_0_2_0(clu
     cluster.wait_for_sealed_replicas("/first", 0)
     restore_backup(cluster, "later")
     assert cluster.read_file("/first") == 2 * PART
+
+
+def test_frozen_cluster_reports_no_verification_of_missing_data(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.write_file("/file", CONTENT)
+    create_backup(cluster, "backup")
+    replicas = cluster.audit_disks()
+    seed_masters(cluster, "backup")
+    for node, replica in replicas:
+        os.unlink(os.path.join(node.data_directory, replica["path"]))
+
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+
+    assert cluster.get_report("stat", "/file")["verified_since"] is None
