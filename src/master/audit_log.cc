@@ -30,6 +30,13 @@ const google::protobuf::Message* FindOverwrite(const proto::PublishOptions& targ
   return target.overwrite() ? &target : nullptr;
 }
 
+// Adds the path to a reference by id, unless the file is outside the namespace.
+void AddCurrentPath(const MetadataState& state, proto::FileReference& file) {
+  if (file.file_id() == 0 || !file.path().empty()) return;
+  const std::string path = state.GetAbsolutePath("@" + std::to_string(file.file_id()));
+  if (path.starts_with('/')) file.set_path(path);
+}
+
 // Returns a copy of `operation` whose paths are absolute, without attributes and unknown fields.
 std::unique_ptr<google::protobuf::Message> ExpandPaths(const MetadataState& state,
                                                        const google::protobuf::Message& operation) {
@@ -43,6 +50,10 @@ std::unique_ptr<google::protobuf::Message> ExpandPaths(const MetadataState& stat
   for (const FieldDescriptor* field : fields) {
     if (field->message_type() == proto::Attribute::descriptor())
       reflection.ClearField(copy.get(), field);
+    if (field->message_type() == proto::FileReference::descriptor() && !field->is_repeated()) {
+      AddCurrentPath(state, dynamic_cast<proto::FileReference&>(
+                                *reflection.MutableMessage(copy.get(), field)));
+    }
     if (field->type() != FieldDescriptor::TYPE_STRING || field->is_repeated()) continue;
     reflection.SetString(copy.get(), field,
                          state.GetAbsolutePath(reflection.GetString(operation, field)));

@@ -1,5 +1,7 @@
 """The audit log under a flood of refusals and on a full disk."""
 
+import os
+
 from local_cluster import KIB, CommandLine
 from s3_gateway import Gateway
 
@@ -45,3 +47,13 @@ def test_abort_of_an_upload_is_recorded(cluster):
 
     assert any("DiscardStagingFiles" in path.read_text()
                for path in (cluster.directory / "audit").iterdir())
+
+
+def test_truncation_on_a_mount_is_recorded_with_its_path(shared_cluster, directory, mount):
+    shared_cluster.write_file(f"{directory}/file", b"content")
+
+    os.truncate(mount / "file", 1)
+
+    assert any("operation=Truncate" in line and f"{directory}/file" in line
+               for path in (shared_cluster.directory / "audit").iterdir()
+               for line in path.read_text().splitlines())
