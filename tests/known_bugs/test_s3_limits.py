@@ -100,3 +100,18 @@ def test_delete_keeps_a_later_directory_after_a_failover_from_0_2_0(cluster):
         assert read_response(connection)[0] == 204
     check_promise(cluster.list_names("/bucket") == ["directory"],
                   "the delete removed a directory that was made after the failover")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_recreated_bucket_has_no_multipart_upload(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with Gateway(cluster) as gateway:
+        s3 = gateway.create_client()
+        s3.create_bucket(Bucket="bucket")
+        s3.create_multipart_upload(Bucket="bucket", Key="key")
+
+        s3.delete_bucket(Bucket="bucket")
+        s3.create_bucket(Bucket="bucket")
+
+        uploads = s3.list_multipart_uploads(Bucket="bucket").get("Uploads")
+    check_promise(not uploads, f"a new bucket lists multipart uploads: {uploads}")
