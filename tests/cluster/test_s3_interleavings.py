@@ -297,3 +297,8 @@ def test_directory_key_is_never_read_without_its_metadata(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
     assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}
+
+
+def test_directory_key_under_masters_of_0_2_0_is_read_with_its_metadata(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}
