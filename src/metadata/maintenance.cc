@@ -24,14 +24,21 @@ std::optional<InodeSlot> FindExpiredInode(const Tables& tables, int64_t time_uni
   return std::nullopt;
 }
 
+// The acceptance of a restore cancels the deletions of the freeze, which would leak the replicas.
+bool CanReleaseHolds(const ClusterState& cluster) {
+  return cluster.GetFreezeReason().empty() || !cluster.HasFeatureLevel(kFeatureLevel3);
+}
+
 std::optional<ChunkId> FindEndedBackupHold(const Tables& tables, int64_t time_unix_ms,
                                            const proto::MaintainNamespace& command) {
+  if (!CanReleaseHolds(tables.cluster)) return std::nullopt;
   return tables.cluster.GetBackupHolds().FindEndedHold(time_unix_ms, command.trash_lifetime_ms());
 }
 
 // These holds do not expire: a master can be the only survivor however long it has been down.
 std::optional<ChunkId> FindEndedMemberHold(const Tables& tables, int64_t time_unix_ms,
                                            const proto::MaintainNamespace& command) {
+  if (!CanReleaseHolds(tables.cluster)) return std::nullopt;
   return tables.cluster.GetMemberHolds().FindEndedHold(time_unix_ms, /*lifetime_ms=*/UINT64_MAX,
                                                        command.replicated_log_index() + 1);
 }
