@@ -61,9 +61,7 @@ void PublishStatus(ServerContext& server) {
     heartbeat.add_unreachable_disk_ids(disk_id);
   }
   heartbeat.set_has_findings(server.findings.HasFindings());
-  if (server.fence.GetState().has_highest_stamp()) {
-    *heartbeat.mutable_highest_stamp() = server.fence.GetState().highest_stamp();
-  }
+  server.fence.FillReport(heartbeat);
   heartbeat.set_client_read_bytes(server.client_reads.GetBytes());
   heartbeat.set_client_write_bytes(server.client_writes.GetBytes());
   heartbeat.set_repair_bytes(server.repair_writes.GetBytes());

@@ -15,7 +15,8 @@ auto GetBallot(const proto::LeaderStamp& stamp) {
 
 auto GetLeaderKey(const proto::FenceState& state) {
   return std::tuple(state.has_highest_stamp(), state.highest_stamp().epoch(),
-                    state.is_rollback_detected(), GetBallot(state.highest_stamp()));
+                    state.is_rollback_detected(), GetBallot(state.highest_stamp()),
+                    state.is_stamp_lost());
 }
 
 absl::Status MakeRefusal(std::string_view cause, const proto::LeaderStamp& stamp,

@@ -28,6 +28,15 @@ class StampFence {
 
   const proto::FenceState& GetState() const { return state_; }
 
+  // Sets highest_stamp of a heartbeat or registration. It stays absent if this server has never
+  // accepted a stamp, and is present but empty if the server has lost its fence.
+  template <typename Report>
+  void FillReport(Report& report) const {
+    if (state_.has_highest_stamp() || state_.is_stamp_lost()) {
+      *report.mutable_highest_stamp() = state_.highest_stamp();
+    }
+  }
+
  private:
   bool IsRollback(const proto::LeaderStamp& stamp) const;
 

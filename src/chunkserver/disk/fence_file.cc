@@ -61,18 +61,23 @@ Task<absl::Status> FenceFile::AllocateFile(Disk& disk) {
 
 Task<absl::Status> FenceFile::LoadState() {
   const auto file = co_await device_.OpenStoredFile(kFencePath);
-  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status()))
+  if (absl::IsNotFound(file.status()) || absl::IsDataLoss(file.status())) {
+    stored_state_.set_is_stamp_lost(true);
     co_return absl::OkStatus();
+  }
   CO_RETURN_IF_ERROR(file.status());
   CO_ASSIGN_OR_RETURN(const Buffer sectors,
                       co_await device_.ReadSectors(**file, 0, kSectorCount * kSectorBytes,
                                                    IoPriority::kBackground));
+  bool has_intact_sector = false;
   for (uint64_t index = 0; index < sectors.size() / kSectorBytes; ++index) {
     const auto state = DecodeSector(sectors.GetView().substr(index * kSectorBytes, kSectorBytes));
+    has_intact_sector = has_intact_sector || state.has_value();
     if (!state || IsOlderState(*state, stored_state_)) continue;
     stored_state_ = *state;
     next_sector_index_ = (index + 1) % kSectorCount;
   }
+  if (!has_intact_sector) stored_state_.set_is_stamp_lost(true);
   co_return absl::OkStatus();
 }
 

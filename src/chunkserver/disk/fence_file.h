@@ -20,8 +20,8 @@ class FenceFile {
   // Allocates the file on a new disk, while that has space. `disk` must outlive the call.
   static Task<absl::Status> AllocateFile(Disk& disk);
 
-  // Reads the stored state, which is empty if the file is absent or cannot be opened, or if both
-  // sectors are damaged.
+  // Reads the stored state, which has only is_stamp_lost if the file is absent or cannot be opened,
+  // or if both sectors are damaged.
   Task<absl::Status> LoadState();
   const proto::FenceState& GetStoredState() const { return stored_state_; }
 

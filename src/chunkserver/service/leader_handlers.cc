@@ -132,9 +132,7 @@ Reply<proto::GetRegistrationResponse> GetRegistration(
   response.set_host(server.options.host);
   response.set_address(server.options.address);
   response.set_boot_id(server.boot_id);
-  if (server.fence.GetState().has_highest_stamp()) {
-    *response.mutable_highest_stamp() = server.fence.GetState().highest_stamp();
-  }
+  server.fence.FillReport(response);
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
     if (disk->monitor.HasFailed()) continue;
     proto::DiskRegistration& registration = *response.add_disks();

@@ -39,15 +39,16 @@ std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Rep
 // True if `state` shows that some chunkserver has stored a stamp.
 bool HasStampedServer(const ClusterState& state);
 
-// False if the sender of `report` is unknown, new or formatted, and so cannot reveal a rollback.
+// False if the sender of `report` is unknown, new or formatted or has lost its fence, and so cannot
+// reveal a rollback.
 template <typename Report>
 bool CanConfirmHistory(const Report& report, const ClusterState& state) {
   const ServerTable& servers = state.GetServers();
   if (!FindKnownServer(servers, report)) return false;
   if (report.highest_stamp().history_id() != 0) return true;
-  // Formatting erases the stamp and changes the disk id.
-  return !HasStampedServer(state) &&
-         (FindServerByDisk(servers, report) || servers.GetDiskCount() == 0);
+  // Formatting erases the stamp and changes the disk id. A lost fence yields an empty stamp.
+  const bool was_never_stamped = !report.has_highest_stamp() && FindServerByDisk(servers, report);
+  return !HasStampedServer(state) && (was_never_stamped || servers.GetDiskCount() == 0);
 }
 
 // Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
