@@ -11,3 +11,4 @@ if the directory had a snapshot, or if a third file of the chunk had been concat
 
 **Cost.** Each sharing file gets its own copy. Dropping the limit was rejected: these jobs may use the disks' reserves, so thousands of snapshots could fill a cluster.
 Extents whose copies exceed the budget stay in the chunk, where they remain readable.
+`fsck` reports their files as `LOST`. That is open: `test_widely_shared_extent_leaves_a_damaged_chunk` is an expected failure.

@@ -12,3 +12,6 @@ their snapshot only if it reaches the read index under the same ballot, since a 
 **Cost.** In that case each follower writes a snapshot, and a silent one delays the command by 5 s for each attempt. An election before that snapshot can still cause a timeout.
 
 **Test.** `BackupTest.ExportUsesAFollowerIfTheLeaderLacksSpace` failed before the fix.
+
+**Open.** `status` does not name that leader; only its log has `snapshot failed`. No fix was attempted.
+`test_status_names_a_leader_without_space_for_a_snapshot` is an expected failure.

@@ -8,7 +8,8 @@ import time
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import KIB, MIB, generate_bytes
+from local_cluster import KIB, MIB, generate_bytes, wait_until
+from replica_damage import overwrite_bytes
 from test_compaction import truncate_file_before_a_lost_header
 from test_upgrade import get_release_binary
 
@@ -69,3 +70,27 @@ def test_full_cluster_compacts_an_extent_larger_than_the_reserve(small_disk_clus
         cluster.run_command("truncate", path, "--size", CHUNK_BYTES * 2 // 5)
 
     check_command_succeeds(cluster, "put", "-", "/new", stdin=content)
+
+
+@pytest.mark.root
+def test_widely_shared_extent_leaves_a_damaged_chunk(small_disk_cluster):
+    cluster = small_disk_cluster
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size", CHUNK_BYTES,
+                        settings={"chunkserver.disk_reserve": "8MiB", "compaction.interval": "1s",
+                                  "scrub.period": "2s"})
+    cluster.run_command("background", "--set", "rebalance=0%")
+    content = generate_bytes(MIB)
+    cluster.write_file("/file", content)
+    replica_files = cluster.wait_for_sealed_replicas("/file", 0)
+    cluster.run_command("truncate", "/file", "--size", 768 * KIB)
+    # The four copies need 3 MiB, which exceeds 1% of the writable space.
+    for index in range(3):
+        cluster.run_command("snapshot", "/file", f"/snapshot{index}")
+    for path in replica_files:
+        overwrite_bytes(path, path.read_bytes().index(content[-32:]), bytes(32))
+    wait_until(lambda: cluster.get_report("status")["chunks"]["lost"] == 1)
+    assert cluster.read_file("/file") == content[:768 * KIB]
+
+    cluster.run_command("background", "--set", "rebalance=100%")
+
+    check_command_succeeds(cluster, "fsck", "/file")

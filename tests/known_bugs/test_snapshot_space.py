@@ -1,0 +1,58 @@
+"""A master whose disk has space for its log, but not for a snapshot."""
+
+import contextlib
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import MIB, wait_until
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.root]
+
+
+@pytest.fixture
+def small_master_cluster(cluster):
+    """The running cluster, with a 200 MiB tmpfs for each master."""
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.stop_nodes()
+    with contextlib.ExitStack() as stack:
+        for master in cluster.get_nodes(role="master"):
+            path = master.data_directory
+            saved_directory = shutil.move(path, f"{path}.saved")
+            Path(path).mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "disk", path], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+            shutil.copytree(saved_directory, path, dirs_exist_ok=True)
+        cluster.start_nodes()
+        yield cluster
+        cluster.stop_nodes()
+
+
+# Not strict, because an unrelated stall can make a master unhealthy.
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_status_names_a_leader_without_space_for_a_snapshot(small_master_cluster, tmp_path):
+    cluster = small_master_cluster
+    cluster.run_command("mkdir", "/tree0")
+    cluster.write_file("/tree0/" + "n" * 200, b"content")
+    for index in range(14):
+        cluster.run_command("mkdir", f"/tree{index + 1}")
+        for name in "ab":
+            cluster.run_command("snapshot", f"/tree{index}", f"/tree{index + 1}/{name}")
+    leader = cluster.get_leader()
+    free_bytes = shutil.disk_usage(leader.data_directory).free
+    Path(leader.data_directory, "filler").write_bytes(bytes(free_bytes - MIB))
+
+    def has_snapshot_failed():
+        cluster.try_command("master-state", "backup", tmp_path / "backup",
+                            "--config", leader.config_file, "--timeout=2s")
+        return "snapshot failed" in Path(leader.log_file).read_text()
+
+    wait_until(has_snapshot_failed)
+    time.sleep(2)
+
+    result = cluster.try_command("status")
+    check_promise(result.returncode != 0 or b"snapshot" in result.stdout, result.stdout.decode())
