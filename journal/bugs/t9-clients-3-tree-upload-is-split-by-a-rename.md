@@ -4,7 +4,7 @@
 
 **Cause.** Files are published by path, and create their missing parents.
 
-**Fix.** After its last file, a tree copy looks up each of its stored directories, and fails if the path has another id. A path that is absent received no later file.
+**Fix.** After its last file, a tree copy looks up each of its stored directories, and fails if the path has another id or, in an upload, is [absent](tree-upload-is-split-by-two-renames.md).
 Paths relative to a directory id would avoid the split itself, but need feature level 2.
 
 **Test.** `test_upload_does_not_split_its_tree`.

@@ -11,3 +11,5 @@ content.
 
 **Cost and limits.** One `stat` for each file, two if it is skipped. Unlike an upload, the comparison does not detect a write that leaves the change
 time as it is, such as a store to a dirty mapped page.
+That stays open, and no fix was attempted: the comparison would need the writeback of `EnableChangeDetection`, and a second pass where change times
+are unreliable. `test_tree_upload_detects_a_mapped_store_during_a_comparison` is its expected failure.

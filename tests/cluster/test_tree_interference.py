@@ -93,6 +93,30 @@ def test_upload_does_not_split_its_tree(shared_cluster, directory, tmp_path, ren
     assert upload.returncode == int(is_split)
 
 
+def test_upload_detects_a_second_rename(shared_cluster, directory, tmp_path):
+    source = tmp_path / "tree"
+    for name in "pq":
+        create_tree(source / name, b"a")
+    path = f"{directory}/tree/{os.listdir(source)[0]}"
+    upload = start_slow_copy(shared_cluster, "put", source, directory)
+    wait_until(lambda: count_files(shared_cluster, directory))
+    shared_cluster.run_command("mv", path, f"{directory}/first")
+    with suspend_copy(upload, lambda: count_files(shared_cluster, directory) >= len(NAMES)):
+        is_split = shared_cluster.try_command("mv", path, f"{directory}/second").returncode == 0
+    assert upload.returncode == 1 or not is_split
+
+
+@pytest.mark.parametrize("subdirectory", ["", "inner"])
+def test_upload_does_not_mix_two_local_trees(shared_cluster, directory, tmp_path, subdirectory):
+    source, successor = create_tree(tmp_path / "a", b"a"), create_tree(tmp_path / "b", b"b")
+    upload = start_slow_copy(shared_cluster, "put", source, directory)
+    with suspend_copy(upload, lambda: count_files(shared_cluster, directory)):
+        (source / subdirectory).rename(tmp_path / "previous")
+        (successor / subdirectory).rename(source / subdirectory)
+    assert upload.returncode == 1 or {
+        shared_cluster.read_file(f"{directory}/a/inner/{name}")[:1] for name in NAMES} == {b"a"}
+
+
 @pytest.mark.parametrize("suffix", ["", "/inner"])
 def test_download_does_not_mix_two_trees(shared_cluster, directory, tmp_path, suffix):
     store_tree(shared_cluster, f"{directory}/a", b"a")

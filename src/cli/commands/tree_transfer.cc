@@ -161,6 +161,7 @@ class TreeCopier {
       if (traversal_status.ok()) traversal_status = DownloadFile(path);
     }
     if (traversal_status.ok()) traversal_status = CheckDirectoryIds();
+    if (traversal_status.ok()) traversal_status = CheckSourceDirectories();
     // Each new entry changes the modification time of its directory, so the times are set last.
     for (const auto& [path, source] : std::views::reverse(local_directories_)) {
       traversal_status.Update(
@@ -180,6 +181,13 @@ class TreeCopier {
   struct LocalDirectory {
     std::string path;
     FileInfo source;
+  };
+
+  // A local directory that an upload reads.
+  struct SourceDirectory {
+    std::string path;
+    ino_t inode_number = 0;
+    int64_t change_time_unix_ns = 0;
   };
 
   absl::Status RecordRemoteFiles() {
@@ -210,16 +218,35 @@ class TreeCopier {
   absl::Status CheckDirectoryIds() {
     ParallelJobs lookups(std::min(kMaxThreadCount, transfer_.job_count));
     const MutexLock lock(mutex_);
+    // An upload may have recreated a directory that is absent again.
+    const bool is_upload = !source_directories_.empty();
     for (const auto& [path, file_id] : remote_directory_ids_) {
       RETURN_IF_ERROR(lookups.AddJob([=, this] {
         const absl::StatusOr<FileInfo> current = client_.GetFileInfo(GetRemotePath(path)).Get();
-        if (absl::IsNotFound(current.status())) return absl::OkStatus();
-        if (!current.ok() || current->file_id == file_id) return current.status();
+        if (absl::IsNotFound(current.status())) {
+          if (!is_upload) return absl::OkStatus();
+        } else if (!current.ok() || current->file_id == file_id) {
+          return current.status();
+        }
         return absl::FailedPreconditionError(absl::StrFormat(
             "directory %s was renamed or replaced during the copy", GetRemotePath(path)));
       }));
     }
     return lookups.Finish();
+  }
+
+  // FAT and some FUSE file systems renumber evicted inodes, so the change time must differ too.
+  absl::Status CheckSourceDirectories() {
+    const MutexLock lock(mutex_);
+    for (const SourceDirectory& original : source_directories_) {
+      const auto current = GetLocalAttributes(original.path, /*dereference=*/true);
+      if (current.ok() && current->st_ino != original.inode_number &&
+          ToUnixTimeNs(current->st_ctim) != original.change_time_unix_ns) {
+        return absl::FailedPreconditionError(
+            absl::StrFormat("local directory %s was replaced during the copy", original.path));
+      }
+    }
+    return absl::OkStatus();
   }
 
   // The directory stays writable until the whole tree has been copied.
@@ -268,6 +295,8 @@ class TreeCopier {
     {
       const MutexLock lock(mutex_);
       remote_directory_times_.emplace_back(directory.file_id, ToUnixTimeNs(attributes.st_mtim));
+      source_directories_.push_back(
+          {GetLocalPath(path), attributes.st_ino, ToUnixTimeNs(attributes.st_ctim)});
     }
     RecordDirectoryId(path, directory);
     if (!copies_mode || FindModeAttribute(directory) == (attributes.st_mode & ALLPERMS))
@@ -399,6 +428,7 @@ class TreeCopier {
   Mutex mutex_;
   std::vector<std::pair<std::string, uint64_t>> remote_directory_ids_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::pair<uint64_t, int64_t>> remote_directory_times_ ABSL_GUARDED_BY(mutex_);
+  std::vector<SourceDirectory> source_directories_ ABSL_GUARDED_BY(mutex_);
   std::counting_semaphore<> large_job_slots_{static_cast<ptrdiff_t>(transfer_.job_count)};
   ParallelJobs jobs_{std::min(kMaxThreadCount, kSmallJobFactor* transfer_.job_count)};
 };
