@@ -74,9 +74,15 @@ std::shared_ptr<const DirectoryTracker::ChangeBatch> DirectoryTracker::WatchChan
 }
 
 void DirectoryTracker::CacheProbeDirectory() {
-  if (!has_probe_directory_.exchange(true)) {
-    probe_.StartLookup(std::string("/") + kProbeDirectoryName);
-  }
+  if (has_probe_directory_.exchange(true)) return;
+  caching_start_time_ = TimePoint::clock::now();
+  probe_.StartProbe(
+      std::string("/") + kProbeDirectoryName, ProbeCall::kLookUp,
+      [this](const absl::StatusOr<uint64_t>& /*size*/) { caching_start_time_ = TimePoint::min(); });
+}
+
+bool DirectoryTracker::IsCachingProbeDirectory(Duration max_age) const {
+  return caching_start_time_.load() > TimePoint::clock::now() - max_age;
 }
 
 bool DirectoryTracker::HasChanged(const ChangeBatch& watch, uint64_t directory_id) {

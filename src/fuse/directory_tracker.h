@@ -47,6 +47,8 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   // While kProbeDirectoryName is cached, a probe does not need the lock of the root directory.
   void CacheProbeDirectory();
+  // Returns true while that lookup runs, unless it is older than `max_age`.
+  bool IsCachingProbeDirectory(Duration max_age) const;
 
   // Checks the location of every directory, after a change with an unknown outcome.
   void RequestFullCheck();
@@ -100,6 +102,8 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   std::atomic<uint64_t> update_count_ = 0;
   std::atomic<bool> needs_full_check_ = false;
   std::atomic<bool> has_probe_directory_ = false;
+  // TimePoint::min() once the lookup of CacheProbeDirectory() has ended.
+  std::atomic<TimePoint> caching_start_time_ = TimePoint::min();
   // Bounds the queries of CheckNode().
   FifoMutex lapse_check_mutex_;
 

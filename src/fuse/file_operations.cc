@@ -24,6 +24,7 @@ namespace {
 
 constexpr Duration kLockReleaseRetryDelay = 1s;
 constexpr Duration kPageReadPollInterval = 10ms;
+constexpr Duration kProbePollInterval = 1ms;
 
 // Short, because the answer to a recall waits for the reply to a create.
 constexpr Duration kRenewalTimeout = 2s;
@@ -459,6 +460,16 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
     }
     status.Update(release_status);
     RETURN_IF_ERROR(status);
+    // The probe that the open() has started would make an unmount fail with EBUSY.
+    if (descriptor.is_writable && tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout)) {
+      tasks_.StartTask([this, request] {
+        while (tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout) &&
+               tasks_.Sleep(kProbePollInterval)) {
+        }
+        fuse_reply_err(request, 0);
+      });
+      return absl::OkStatus();
+    }
   }
   fuse_reply_err(request, 0);
   return absl::OkStatus();

@@ -1,0 +1,15 @@
+# An unmount directly after a close fails with EBUSY
+
+**Found by** a model that tested the fix of [the fsync deadlock](t9-clients-0-fsync-deadlocks-with-a-rename.md), which caused it.
+An `open` for writing, `close` and `umount2` from one process gave `EBUSY` in 24 of 120 runs.
+
+**Cause.** The `open` starts a lookup of the probe directory, which holds a descriptor of the mount. No request waited for it.
+
+**Fix.** The `close` of a writable descriptor waits for that lookup, until 1 s after its start: the lookup can need the lock of the root.
+
+**Test.** `test_mount_unmount.py`, which fails without the fix.
+
+**Cost.** Only a `close` that overlaps the lookup waits. The lookup runs at most once every 10 s and does not reach the masters.
+
+**Open.** After `O_TRUNC` of a file that has data, the unmount fails in 20 of 40 runs; in 14 before either fix, and in none with release 0.2.0.
+The probable cause is a probe of the size that outlasts the request. No fix was attempted. The test is `unmount_succeeds_directly_after_a_truncation`.
