@@ -1,4 +1,4 @@
-# A recovery applied a write whose bytes a seal had discarded (partly open)
+# A recovery applied a write whose bytes a seal had discarded (open)
 
 **Found by** a model that tested the operator's procedures.
 
@@ -8,16 +8,14 @@ An overwrite replaced acknowledged bytes with bytes that no disk had.
 
 **Cause.** As for [a compaction](t9-operator-1-recovery-applies-an-unchosen-compaction.md): the later leader cut the replicas to the chosen length, and the recovered state had a greater one.
 
-**Fix.** While a master has stored no entry of the leader's term, the seal of an earlier term's chunk stops writes and checks the committed prefix, but leaves a longer
-replica under its open name, as on a full disk. The first reconciliation of the disk after that master has caught up completes the seal. The recovered file has the write, whose outcome was unknown.
+**Failed attempt.** While a master had stored no entry of the leader's term, the seal of an earlier term's chunk left a longer replica under its open name.
+The recovered file then had the write, but [an ordinary rack loss left replicas without an index](t9-unsealed-replicas-after-a-failover.md), so the change was undone.
+Only a write to a chunk without committed bytes is protected, by the fix for compactions.
 
 **Rejected.** `keeps_later_bytes` seals at the greater length, which later seals report as damage and which never matches the disk's digest.
 Serving a shorter sealed replica would not save an overwritten range, and would serve bytes that no committed CRC confirms.
 
-**Cost.** `SealReplicasRequest` has a new field, which earlier releases ignore. Such a replica keeps its uncommitted bytes and preallocated space, and can lack an index,
-for about six hours at most after the master's return.
+Keeping the bytes would not help if all three replicas are replaced, since a copy has only the committed prefix, or if the chunk's committed bytes are freed.
+That includes an unchosen publication, a lead of a model that tested the fixes: the upload's chunks are deleted when its session expires, and the recovery replaces the old file with a lost one.
 
-**Test.** The three tests of writes in `UnchosenCommitTest` fail without the fix.
-
-**What remains.** The bytes are still lost if all three replicas are replaced, since a copy has only the committed prefix; if the chunk's committed bytes are purged or overwritten;
-and under a leader or chunkservers of an earlier release. `test_recovery_finds_the_bytes_of_an_unchosen_commit` is an expected failure for the first two.
+**Test.** `test_recovery_finds_the_bytes_of_an_unchosen_commit` is an expected failure for an append, an overwrite, a publication, a purge and moved replicas.

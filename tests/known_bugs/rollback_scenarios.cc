@@ -61,6 +61,75 @@ TEST_F(RollbackScenario, RecoveryFromALeaderThatMissedARefusal) {
 
 using UnchosenCommitScenario = UnchosenCommitTest;
 
+TEST_F(UnchosenCommitScenario, RecoveryAfterAnAppend) {
+  StartWithUnchosenWrite(3);
+  ASSERT_EQ(ReadText("/file"), "old");
+  RecoverFrom(*survivor_);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  RecordProperty("lost_count", ReadText("/file").starts_with("old") ? 0 : 1);
+}
+
+TEST_F(UnchosenCommitScenario, RecoveryAfterAnOverwriteAtLevel2) {
+  options_.master.control.initial_feature_level = kFeatureLevel2;
+  StartWithUnchosenWrite(0);
+  Nodes nodes = SelectNodes("");
+  std::erase(nodes, survivor_);
+  CutPower(nodes);
+  StartNodes(nodes);
+  GetWorld().RunFor(1min);
+  ASSERT_EQ(ReadText("/file"), "old");
+  RecoverFrom(*survivor_);
+  const std::string text = ReadText("/file");
+  RecordProperty("lost_count", text == "old" || text == "new" ? 0 : 1);
+}
+
+TEST_F(UnchosenCommitScenario, RecoveryAfterThePublicationOfAnUpload) {
+  StartCluster(1);
+  const auto get_file_id = [&] {
+    return client_.RunTask(client_.core->GetFileInfo("/data/file")).value().file_id;
+  };
+  const uint64_t old_file_id = get_file_id();
+  const auto writer = client_.core->CreateFile({.path = "/data/file", .overwrite = true});
+  ASSERT_OK(client_.RunTask(writer->Write(content_)));
+  ASSERT_OK(client_.RunTask(writer->Flush()));
+  // The followers must confirm the query that precedes the publication, but store no entry.
+  survivor_ = cluster_->FindLeader();
+  const Nodes followers = SelectOtherMasters();
+  for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = true;
+  StartTask(client_.process->GetRuntime(), writer->Close({}));
+  GetWorld().RunFor(100ms);
+  StopFollowers();
+  for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = false;
+  ContinueWithoutSurvivor();
+  ASSERT_EQ(get_file_id(), old_file_id);
+  RecoverFrom(*survivor_);
+  ASSERT_NE(get_file_id(), old_file_id);
+  RecordProperty("lost_count", ReadText("/data/file") == content_.GetView() ? 0 : 1);
+}
+
+TEST_F(UnchosenCommitScenario, OrphanAtAFailover) {
+  options_.master.control.deletion_delay = 1min;
+  StartCluster(1);
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  const SimulatedDisk::Image old_image = disk->SaveImage();
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(2min);
+  ASSERT_FALSE(disk->ReadFile(path).ok());
+  CutPower(SelectNodes());
+  disk->RestoreImage(old_image);
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(20s);
+
+  ServerNode* const leader = cluster_->FindLeader();
+  CutPower({leader});
+  GetWorld().RunFor(5min);
+  RecordProperty("orphan_count", disk->ReadFile(path).ok() ? 1 : 0);
+  StartNodes({leader});
+  GetWorld().RunFor(2min);
+  ASSERT_FALSE(disk->ReadFile(path).ok());
+}
+
 TEST_F(UnchosenCommitScenario, RecoveryAfterThePurgeOfASharedChunk) {
   StartCluster(1);
   ASSERT_OK(WriteText("/purged", "text"));

@@ -13,39 +13,20 @@ size_t CountOpenReplicas(const Nodes& nodes) {
   return count;
 }
 
-TEST_F(UnchosenCommitTest, AppendIsReadableAfterARecovery) {
-  StartWithUnchosenWrite(3);
-  ASSERT_EQ(ReadText("/file"), "old");
-  RecoverFrom(*survivor_);
-  ASSERT_OK(AcceptRestore());
-  GetWorld().RunFor(30s);
-  EXPECT_EQ(ReadText("/file"), "oldnew");
-  ExpectFullRedundancy();
-}
-
-TEST_F(UnchosenCommitTest, OverwriteAtLevel2OutlastsARestartOfTheOtherNodes) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartWithUnchosenWrite(0);
-  Nodes nodes = SelectNodes("");
-  std::erase(nodes, survivor_);
-  CutPower(nodes);
-  StartNodes(nodes);
-  GetWorld().RunFor(1min);
-  ASSERT_EQ(ReadText("/file"), "old");
-  RecoverFrom(*survivor_);
-  EXPECT_EQ(ReadText("/file"), "new");
-}
-
-TEST_F(UnchosenCommitTest, ReplicasAreSealedAfterTheMasterHasReturned) {
-  options_.master.control.scrub_period = 1min;
-  StartWithUnchosenWrite(3);
-  EXPECT_EQ(CountOpenReplicas(SelectNodes()), kReplicaCount);
-  EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 0);
-  StartNodes({survivor_});
-  GetWorld().RunFor(3min);
+TEST_F(UnchosenCommitTest, ReplicasAreSealedWithAnIndexWhileTheMasterIsDown) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/file", "old"));
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/file", "/data/file", {.overwrite = true})));
+  StoreUnchosenWrite("/data/file", 3);
   EXPECT_EQ(CountOpenReplicas(SelectNodes()), 0);
-  EXPECT_EQ(ReadText("/file"), "old");
-  ExpectFullRedundancy();
+
+  constexpr uint64_t kHeaderByteOffset = 9;
+  for (const auto& [disk, path] : FindReplicaFiles(0)) {
+    ASSERT_OK(disk->FlipBit(path, kHeaderByteOffset));
+  }
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  EXPECT_EQ(ReadText("/data/file"), "old");
 }
 
 TEST_F(UnchosenCommitTest, CompactedFileIsReadableAfterARecovery) {

@@ -164,7 +164,7 @@ bool ReplicaStore::IsCurrent(const ReplicaFile& replica) const {
   return entry != inventory_.end() && entry->second.generation == replica.generation;
 }
 
-Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed, bool keeps_open) {
+Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed) {
   const ChunkId chunk_id = committed.chunk_id();
   const ChunkLock lock = co_await LockChunk(chunk_id);
   co_await StopWriter(chunk_id, "sealed");
@@ -191,7 +191,7 @@ Task<absl::Status> ReplicaStore::SealReplica(proto::ChunkSummary committed, bool
   // The read error may be transient, and can have hidden the header of the last record.
   const bool has_unread_later_bytes =
       committed.keeps_later_bytes() && (has_excess_bytes || replica->had_scan_error);
-  if (has_unread_later_bytes || (keeps_open && has_excess_bytes)) {
+  if (has_unread_later_bytes) {
     const absl::Status status = report_bad_sectors(co_await CheckReplicaFile(*replica, committed));
     if (!status.ok() || replica->had_scan_error) readable_replicas_.Erase(chunk_id);
     co_return status;

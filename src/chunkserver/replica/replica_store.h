@@ -105,8 +105,7 @@ class ReplicaStore {
   bool IsCurrent(const ReplicaFile& replica) const;
 
   // Stops writes and seals the replica at the committed length. A damaged replica is not modified.
-  // For `keeps_open`, see SealReplicasRequest.kept_open_chunk_ids.
-  Task<absl::Status> SealReplica(proto::ChunkSummary committed, bool keeps_open);
+  Task<absl::Status> SealReplica(proto::ChunkSummary committed);
 
   // Removes the replica and its duplicates, unless its placement index is at least
   // `deletion_index` or its length exceeds `max_length`. A duplicate that exceeds

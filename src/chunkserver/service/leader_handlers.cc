@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 
-#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include "chunkserver/repair/repair_job_table.h"
@@ -193,12 +192,8 @@ Reply<proto::ReplicaOutcomes> SealReplicas(ServerContext& server, RequestContext
   CO_RETURN_IF_ERROR(ValidateChunks(header));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, header));
   ItemRunner runner(server, header.stamp(), context.deadline, "seal");
-  const absl::btree_set<ChunkId> kept_open_ids(header.kept_open_chunk_ids().begin(),
-                                               header.kept_open_chunk_ids().end());
-  const auto seal_replica = [&](const proto::ChunkSummary& committed) {
-    return disk->store.SealReplica(committed, kept_open_ids.contains(committed.chunk_id()));
-  };
-  auto reply = co_await runner.RunItems(header.chunks(), kSealConcurrency, seal_replica,
+  auto reply = co_await runner.RunItems(header.chunks(), kSealConcurrency,
+                                        std::bind_front(&ReplicaStore::SealReplica, &disk->store),
                                         proto::REPLICA_OUTCOME_NOT_ATTEMPTED);
   co_return co_await SyncOutcomes(*disk, std::move(reply));
 }

@@ -43,10 +43,7 @@ Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::CheckReplicas(
 Task<absl::StatusOr<OutcomesByChunk>> ReplicaChecker::SealReplicas(DiskIndex disk,
                                                                    std::vector<ChunkId> chunk_ids) {
   proto::SealReplicasRequest request;
-  for (const ChunkId id : chunk_ids) {
-    context_.AddSealedChunk(id, *request.mutable_chunks());
-    if (context_.GetUnchosenCommits().MayExtendChunk(id)) request.add_kept_open_chunk_ids(id);
-  }
+  for (const ChunkId id : chunk_ids) context_.AddSealedChunk(id, *request.mutable_chunks());
   co_return co_await CheckReplicas(kSealReplicasMethod, disk, std::move(request),
                                    GetTransferTimeout(0, chunk_ids.size(), 1));
 }

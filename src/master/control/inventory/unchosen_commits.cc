@@ -19,13 +19,6 @@ UnchosenCommits::UnchosenCommits(const MasterContext& master, const Leadership& 
                      std::back_inserter(inherited_chunk_ids_));
 }
 
-bool UnchosenCommits::MayExtendChunk(ChunkId chunk_id) const {
-  // The replica of a confirmed chunk can be one that an earlier leader has kept open.
-  return (IsInherited(chunk_id) ||
-          !master_.GetClusterState().GetUnconfirmedChunks().contains(chunk_id)) &&
-         HasUnmatchedMember();
-}
-
 bool UnchosenCommits::MayReferenceReplica(ChunkId chunk_id, const PendingDeletion& deletion) const {
   // A purge of committed bytes must free their space while a master is down.
   return deletion.length == 0 &&

@@ -7,16 +7,13 @@
 namespace rackfs {
 
 // A master that has stored no entry of this term can hold a commit of an earlier one that was never
-// chosen. A recovery from that master applies the commit, so the uncommitted bytes of chunks of
-// earlier terms must stay until it has caught up or is replaced.
+// chosen. A recovery from that master applies the commit, so earlier terms' chunks without
+// committed bytes must stay until it has caught up or is replaced.
 //
 // Must be created before the term allocates a chunk. `master` must outlive it.
 class UnchosenCommits {
  public:
   UnchosenCommits(const MasterContext& master, const Leadership& leadership);
-
-  // Tests the bytes after the committed length of the sealed chunk `chunk_id`.
-  bool MayExtendChunk(ChunkId chunk_id) const;
 
   // Tests a replica of a chunk that has been removed.
   bool MayReferenceReplica(ChunkId chunk_id, const PendingDeletion& deletion) const;
