@@ -39,7 +39,7 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
       controller_(controller),
       liveness_(liveness),
       team_load_(team_load),
-      level_checker_(log, liveness),
+      level_checker_(runtime, log, liveness),
       group_change_mutex_(runtime, 1),
       refusal_auditor_(runtime) {
   rpc_server.RegisterHandler(kGetClusterStatusMethod,

@@ -1,5 +1,6 @@
 #include "master/feature_level_checker.h"
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,6 +12,11 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kMaxNamedServers = 20;
+
+// A healthy follower can lack the latest entries. The wait is shorter than the first attempt of a
+// client.
+constexpr Duration kMaxReplicationWait = 1s;
+constexpr Duration kReplicationPollInterval = 10ms;
 
 std::string FormatNames(const std::vector<std::string>& names) {
   if (names.size() <= kMaxNamedServers) return absl::StrJoin(names, ", ");
@@ -71,7 +77,29 @@ Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
     if (!SupportsFeatureLevel(*heartbeat, level))
       blocking.outdated_names.push_back(heartbeat->name());
   }
-  co_return blocking.GetStatus(level);
+  CO_RETURN_IF_ERROR(blocking.GetStatus(level));
+  if (level < kFeatureLevel3) co_return absl::OkStatus();
+  co_return co_await WaitForReplicatedCompactions();
+}
+
+Task<absl::Status> FeatureLevelChecker::WaitForReplicatedCompactions() {
+  const LogIndex log_index = std::min(context_.GetClusterState().GetCompactionLogIndex(),
+                                      context_.GetLog().GetAppliedIndex());
+  const TimePoint deadline = runtime_.GetTime() + kMaxReplicationWait;
+  while (true) {
+    std::vector<std::string> lagging_names;
+    for (const MemberStatus& status : context_.GetLog().GetMemberStatuses()) {
+      if (status.durable_log_index < log_index) lagging_names.push_back(status.member.name);
+    }
+    if (lagging_names.empty()) co_return absl::OkStatus();
+    if (runtime_.GetTime() >= deadline) {
+      // Only a leader knows what the members have stored.
+      CO_RETURN_IF_ERROR(co_await context_.WaitForReadIndex(deadline + kMaxReplicationWait));
+      co_return absl::FailedPreconditionError(
+          "not every master is up to date; wait for or replace " + FormatNames(lagging_names));
+    }
+    co_await runtime_.Sleep(kReplicationPollInterval);
+  }
 }
 
 Task<absl::Status> FeatureLevelChecker::CheckNewMaster(Member member) {

@@ -5,6 +5,7 @@
 #include "common/feature_level.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
+#include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace rackfs {
@@ -14,8 +15,8 @@ namespace rackfs {
 // Thread ownership: that of `liveness`. Lifetime: the constructor's arguments must outlive it.
 class FeatureLevelChecker {
  public:
-  FeatureLevelChecker(const MasterContext& context, const LivenessMonitor& liveness)
-      : context_(context), liveness_(liveness) {}
+  FeatureLevelChecker(Runtime& runtime, MasterContext& context, const LivenessMonitor& liveness)
+      : runtime_(runtime), context_(context), liveness_(liveness) {}
 
   // Returns FailedPrecondition with the names of the masters and chunkservers that prevent a change
   // to `level`, and InvalidArgument if `level` is below the current one or is unknown.
@@ -26,7 +27,11 @@ class FeatureLevelChecker {
   Task<absl::Status> CheckNewMaster(Member member);
 
  private:
-  const MasterContext& context_;
+  // Level 3 keeps no sources of earlier compactions for a master that has missed them.
+  Task<absl::Status> WaitForReplicatedCompactions();
+
+  Runtime& runtime_;
+  MasterContext& context_;
   const LivenessMonitor& liveness_;
 };
 

@@ -24,8 +24,8 @@ class RestoreDataTest : public RestoreTest {
   }
 
   // Starts a cluster with a file "/log" that CompactLog() rewrites.
-  void StartWithFragmentedLog() {
-    options_.master.compaction_interval = 1s;
+  void StartWithFragmentedLog(Duration compaction_interval = 1s) {
+    options_.master.compaction_interval = compaction_interval;
     StartCluster(1);
     SetCompactionRate(0);
     ASSERT_OK(WriteText("/log", ""));
@@ -138,10 +138,24 @@ class RestoreDataTest : public RestoreTest {
     RestoreMasterImages(images);
   }
 
-  ServerNode& StopFollower() {
+  ServerNode& FindFollower() {
     const Nodes masters = SelectNodes("master");
-    ServerNode& follower = *masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
+    return *masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
+  }
+
+  ServerNode& StopFollower() {
+    ServerNode& follower = FindFollower();
     CutPower({&follower});
+    return follower;
+  }
+
+  // Returns a reachable follower whose disk stalled just before a compaction.
+  ServerNode& CompactBesideStalledFollowerAtLevel2() {
+    options_.master.control.initial_feature_level = kFeatureLevel2;
+    StartWithFragmentedLog(50ms);
+    ServerNode& follower = FindFollower();
+    follower.disks.front()->GetConditions().is_stalled = true;
+    CompactLog();
     return follower;
   }
 
@@ -381,6 +395,7 @@ TEST_F(RestoreDataTest, CompactionAtLevel2WaitsForAMasterThatIsDown) {
 }
 
 TEST_F(RestoreDataTest, PurgeAtLevel2WaitsOnlyForAMasterThatMayHaveMissedACompaction) {
+  options_.master.paxos.snapshot_log_bytes = 4 * kKiB;
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartCluster(1);
   const auto purge_and_count_replicas = [&] {
@@ -391,17 +406,56 @@ TEST_F(RestoreDataTest, PurgeAtLevel2WaitsOnlyForAMasterThatMayHaveMissedACompac
   ServerNode& follower = StopFollower();
   EXPECT_EQ(purge_and_count_replicas(), 0);
 
-  // A new leader does not know what the follower has stored.
+  // A new leader does not know what the follower has stored, or which chunks of its snapshot were
+  // compacted.
   ASSERT_OK(WriteFile("/data/file"));
-  ServerNode* leader = cluster_->FindLeader();
-  CutPower({leader});
-  StartNodes({leader});
+  CreateDirectories("/directory", 300);
+  Nodes masters = SelectNodes("master");
+  std::erase(masters, &follower);
+  CutPower(masters);
+  StartNodes(masters);
+  GetWorld().RunFor(15s);
+  EXPECT_EQ(purge_and_count_replicas(), 3);
+
+  // The replicas of a later chunk are deleted.
+  ASSERT_OK(WriteFile("/data/file"));
   GetWorld().RunFor(15s);
   EXPECT_EQ(purge_and_count_replicas(), 3);
 
   StartNodes({&follower});
   GetWorld().RunFor(1min);
   EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
+}
+
+TEST_F(RestoreDataTest, RaiseToLevel3WaitsForAMasterThatMissedACompaction) {
+  ServerNode& follower = CompactBesideStalledFollowerAtLevel2();
+  const auto raise_level = [](auto& request) {
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+  };
+  EXPECT_THAT(Administer(raise_level).message(), HasSubstr("not every master is up to date"));
+
+  follower.disks.front()->GetConditions().is_stalled = false;
+  GetWorld().RunFor(30s);
+  EXPECT_OK(Administer(raise_level));
+}
+
+TEST_F(RestoreDataTest, DrainAtLevel2WaitsForAMasterThatMissedACompaction) {
+  ServerNode& follower = CompactBesideStalledFollowerAtLevel2();
+  const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
+  std::string server_name;
+  for (DiskIndex disk = 0; disk < state.GetServers().GetDiskCount(); ++disk) {
+    if (!state.GetPendingDeletions(disk).empty())
+      server_name = state.GetServers().GetServerOfDisk(disk).name;
+  }
+  ASSERT_OK(Drain(server_name));
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(Drain(server_name).value().wait_cause(), HasSubstr("a master that is behind"));
+
+  CutPower({&follower});
+  follower.disks.front()->GetConditions().is_stalled = false;
+  StartNodes({&follower});
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
 }
 
 TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {

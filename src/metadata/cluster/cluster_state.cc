@@ -226,11 +226,21 @@ void ClusterState::ReleaseMemberHold(ChunkId chunk_id) {
 }
 
 void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
-  compaction_log_index_ = log_index_;
   backup_holds_.HoldChunk(chunk_id, epoch_start_unix_ms_);
   if (HasFeatureLevel(kFeatureLevel3)) {
     member_holds_.SetHold(chunk_id, {log_index_, latest_time_unix_ms_});
+    return;
   }
+  compaction_log_index_ = log_index_;
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  if (slot >= compaction_source_tags_.size()) compaction_source_tags_.resize(size_t{slot} + 1);
+  compaction_source_tags_[slot] = static_cast<uint32_t>(chunk_id);
+}
+
+bool ClusterState::MayBeCompactionSource(ChunkId chunk_id) const {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  return slot < compaction_source_tags_.size() &&
+         static_cast<uint32_t>(chunk_id) <= compaction_source_tags_[slot];
 }
 
 absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {

@@ -10,23 +10,22 @@ namespace {
 
 constexpr uint32_t kPageSize = 1024;
 
-// Below level 3, the log does not hold the sources of a compaction for a master that has missed it,
-// although that master can become the only survivor.
-bool MayMasterLackCompaction(const LeaderContext& context, const PendingDeletion& deletion) {
-  const ClusterState& state = context.GetState();
-  if (state.HasFeatureLevel(kFeatureLevel3)) return false;
+}  // namespace
+
+bool ReleaseChecker::MayMasterLackCompaction(ChunkId chunk_id,
+                                             const PendingDeletion& deletion) const {
+  const ClusterState& state = context_.GetState();
+  if (state.HasFeatureLevel(kFeatureLevel3) || !state.MayBeCompactionSource(chunk_id)) return false;
   const LogIndex log_index = std::min(state.GetCompactionLogIndex(), deletion.log_index);
   return std::ranges::any_of(
-      context.master.GetLog().GetMemberStatuses(),
+      context_.master.GetLog().GetMemberStatuses(),
       [&](const MemberStatus& member) { return member.durable_log_index < log_index; });
 }
-
-}  // namespace
 
 bool ReleaseChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                      const PendingDeletion& deletion) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
-    if (MayMasterLackCompaction(context_, deletion)) return false;
+    if (MayMasterLackCompaction(chunk_id, deletion)) return false;
     if (context_.GetUnchosenCommits().MayReferenceReplica(chunk_id, deletion)) return false;
     // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     const ClusterState& state = context_.GetState();
