@@ -9,9 +9,13 @@
 **Fix.** Once the leader's snapshot has not advanced for a quarter of the timeout, the backup also asks the other masters of its configuration. It accepts
 their snapshot only if it reaches the read index under the same ballot, since a master of another history can have other commands at that index.
 
-**Cost.** In that case each follower writes a snapshot, and a silent one delays the command by 5 s for each attempt. An election before that snapshot can still cause a timeout.
+**Cost.** In that case each follower writes a snapshot, and a silent one delays the command by 5 s for each attempt.
 
-**Test.** `BackupTest.ExportUsesAFollowerIfTheLeaderLacksSpace` failed before the fix.
+**Test.** `ExportUsesAFollowerIfTheLeaderLacksSpace` failed before the fix.
+
+**Gaps of the first fix,** found by a model that tested it. The read index kept its first ballot, so no snapshot matched after an election, which any restart of a
+follower causes. It is now taken again for each ballot (`ExportOutlastsTheRestartOfAFollower`). An error of the output file during a follower's download was
+discarded, and now ends the command (`ExportReportsAFullOutputDisk`).
 
 **Open.** `status` does not name that leader; only its log has `snapshot failed`. No fix was attempted.
 `test_status_names_a_leader_without_space_for_a_snapshot` is an expected failure.

@@ -29,7 +29,12 @@ SnapshotDownload::Options MakeDownloadOptions(const PaxosOptions& options, Addre
           .timeout = kCallTimeout};
 }
 
-// Confirms that `address` leads, sets `read_position` unless it is known, and downloads a snapshot.
+bool MayRepeatDownload(const absl::Status& error) {
+  return absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) || absl::IsDataLoss(error);
+}
+
+// Confirms that `address` leads, sets `read_position` once for each ballot, and downloads a
+// snapshot.
 Task<absl::Status> TryDownload(Runtime& runtime, RpcClient& rpc_client, const PaxosOptions& options,
                                Address address, LogPosition& read_position,
                                const SnapshotConsumer& consume_snapshot) {
@@ -38,7 +43,7 @@ Task<absl::Status> TryDownload(Runtime& runtime, RpcClient& rpc_client, const Pa
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await rpc_client.Call(kReadIndexMethod, address, request,
                                                {.deadline = runtime.GetTime() + kCallTimeout}));
-  if (read_position.index == 0)
+  if (read_position.index == 0 || read_position.ballot != Decode(reply.header.ballot()))
     read_position = {Decode(reply.header.ballot()), reply.header.index()};
   SnapshotDownload download(runtime, rpc_client,
                             MakeDownloadOptions(options, address, read_position.index));
@@ -51,9 +56,13 @@ Task<absl::Status> TryFollowerDownload(Runtime& runtime, RpcClient& rpc_client,
                                        const SnapshotConsumer& consume_snapshot) {
   SnapshotDownload download(runtime, rpc_client,
                             MakeDownloadOptions(options, address, read_position.index));
-  CO_ASSIGN_OR_RETURN(const Buffer piece, co_await download.ReadPiece(0));
+  const absl::StatusOr<Buffer> piece = co_await download.ReadPiece(0);
   SnapshotParser parser(nullptr);
-  CO_RETURN_IF_ERROR(parser.AddBytes(piece.GetView()));
+  if (const absl::Status status = piece.ok() ? parser.AddBytes(piece->GetView()) : piece.status();
+      !status.ok()) {
+    // The other masters may still serve the backup.
+    co_return MayRepeatDownload(status) ? status : absl::UnavailableError(status.message());
+  }
   // Indexes are reused after a restore or rollback, so only the ballot identifies the leader's log.
   if (parser.GetInfo().last.ballot != read_position.ballot || read_position.ballot == Ballot()) {
     co_return absl::UnavailableError("snapshot has another ballot than the read index: address=" +
@@ -91,16 +100,15 @@ Task<absl::Status> DownloadSnapshot(Runtime& runtime, RpcClient& rpc_client,
     if (record_progress(address, status) || !is_snapshot_pending) {
       stall_deadline = runtime.GetTime() + stall_timeout;
     }
-    const bool is_retryable =
-        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsDataLoss(status);
-    if (!is_retryable || runtime.GetTime() >= deadline) {
+    if (!MayRepeatDownload(status) || runtime.GetTime() >= deadline) {
       co_return AddContext(status, "export backup");
     }
     for (const Member& member : members) {
       if (runtime.GetTime() <= stall_deadline || member.address == address) continue;
       const absl::Status follower_status = co_await TryFollowerDownload(
           runtime, rpc_client, options, member.address, read_position, consume_snapshot);
-      if (follower_status.ok()) co_return follower_status;
+      if (!MayRepeatDownload(follower_status))
+        co_return AddContext(follower_status, "export backup");
       record_progress(member.address, follower_status);
     }
     leader_hint = is_snapshot_pending ? address : GetLeaderHint(status);

@@ -108,13 +108,39 @@ TEST_F(BackupTest, ExportOutlastsItsTimeoutWhileTheSnapshotAdvances) {
   EXPECT_OK(Export());
 }
 
-TEST_F(BackupTest, ExportUsesAFollowerIfTheLeaderLacksSpace) {
-  group_.SetSnapshotPaddingBytes(8 * kMiB);
-  StartGroup(1);
-  ASSERT_OK(Export());
-  SimulatedMaster& leader = group_.WaitForLeader();
-  leader.disk.GetConditions().capacity_bytes = leader.disk.GetUsedBytes() + kMiB;
-  group_.CommitCommands(4);
+class FullLeaderBackupTest : public BackupTest {
+ protected:
+  SimulatedMaster& StartGroupWithFullLeader() {
+    group_.SetSnapshotPaddingBytes(8 * kMiB);
+    StartGroup(1);
+    EXPECT_OK(Export());
+    SimulatedMaster& leader = group_.WaitForLeader();
+    leader.disk.GetConditions().capacity_bytes = leader.disk.GetUsedBytes() + kMiB;
+    group_.CommitCommands(4);
+    return leader;
+  }
+};
+
+TEST_F(FullLeaderBackupTest, ExportReportsAFullOutputDisk) {
+  StartGroupWithFullLeader();
+  GetBackupDisk().GetConditions().capacity_bytes = GetBackupDisk().GetUsedBytes() + kMiB;
+  EXPECT_EQ(GetReason(Export().status()), ErrorReason::kNoSpace);
+}
+
+TEST_F(FullLeaderBackupTest, ExportOutlastsTheRestartOfAFollower) {
+  const SimulatedMaster& leader = StartGroupWithFullLeader();
+  Runtime& runtime = world_.StartProcess("supervisor").GetRuntime();
+  const auto restart_follower = [](Runtime& runtime, SimulatedGroup& group) -> Task<> {
+    co_await runtime.Sleep(500ms);
+    group.Start(*group.GetFollowers()[0]);
+  };
+  runtime.Spawn(restart_follower(runtime, group_));
+  EXPECT_OK(Export());
+  EXPECT_EQ(group_.FindLeader(), &leader);
+}
+
+TEST_F(FullLeaderBackupTest, ExportUsesAFollowerIfTheLeaderLacksSpace) {
+  const SimulatedMaster& leader = StartGroupWithFullLeader();
   ASSERT_OK(Export());
   EXPECT_EQ(group_.FindLeader(), &leader);
 
