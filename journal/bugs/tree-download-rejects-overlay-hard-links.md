@@ -5,6 +5,9 @@ Before the command [recorded its original files](t9-clients-1-tree-download-repl
 
 **Probable cause.** The copy-up of one link changes the creation and change time of the others, so `OriginalFiles::FindLocalFile` matches neither hash.
 
-**No fix was attempted.** Without those times, a newer file that reuses the inode number could be replaced, which is worse than a false exit status 1.
+**Failed attempt.** `HashSizeAndTimes` hashed the inode number, the size and the modification time, without the change time. The expected failure
+passed, but the command then lost a newer file. During a suspended download, a destination was removed and created again with the same inode number,
+size and modification time, as an archive with fixed times can do. The attempt replaced it with exit status 0, whereas the present code keeps it and
+fails. That is worse than a false exit status 1, so the change was discarded.
 
 **Test.** `test_tree_download_replaces_hard_links_on_overlayfs`, an expected failure.
