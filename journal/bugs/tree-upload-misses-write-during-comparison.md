@@ -5,11 +5,10 @@ content.
 
 **Cause.** Only an upload checked its source for changes. A file that was skipped as identical had no check.
 
-**Fix.** The change time of a skipped source must be the same before and after the comparison.
+**Fix.** The change time of a skipped source must be the same before and after the comparison. That alone missed a store to a dirty mapped page, so
+the comparison follows the `EnableChangeDetection` of an upload, and is repeated where change times are unreliable.
 
-**Test.** `test_upload_detects_a_write_during_a_comparison`.
+**Tests.** `test_upload_detects_a_write_during_a_comparison` and `test_upload_detects_a_mapped_store_during_a_comparison`.
 
-**Cost and limits.** One `stat` for each file, two if it is skipped. Unlike an upload, the comparison does not detect a write that leaves the change
-time as it is, such as a store to a dirty mapped page.
-That stays open, and no fix was attempted: the comparison would need the writeback of `EnableChangeDetection`, and a second pass where change times
-are unreliable. `test_tree_upload_detects_a_mapped_store_during_a_comparison` is its expected failure.
+**Cost.** One `stat` for each file, two if it is skipped. One more `open` and writeback for each compared file, and with `--overwrite` for every
+file. Unless the source is on ext4, XFS or Btrfs, a skipped file is read twice, both locally and from the cluster.

@@ -1,6 +1,7 @@
 """Other commands, or faults, interfere with a tree copy."""
 
 import contextlib
+import mmap
 import os
 import signal
 import time
@@ -158,6 +159,27 @@ def suspend_comparison(cluster, source, directory, *options):
         with commands.suspend_command("read", 2, [], *arguments, traced_path=source) as process:
             yield process
         process.wait(COMMAND_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("options", [[], ["--overwrite"]])
+@pytest.mark.parametrize("root_fixture", ["tmp_path", "memory_directory"])
+def test_upload_detects_a_mapped_store_during_a_comparison(shared_cluster, directory, tmp_path,
+                                                           request, root_fixture, options):
+    source = create_tree(request.getfixturevalue(root_fixture), b"a") / "inner" / NAMES[0]
+    arguments = ("put", "-r", *options, f"{source.parent}/.", directory)
+    shared_cluster.run_command(*arguments)
+    with (source.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+          TracedCommands(shared_cluster, tmp_path / "trace") as commands):
+        # Makes the page dirty, and keeps the content and the modification time.
+        original = source.stat()
+        mapping[:1] = b"a"
+        os.utime(source, ns=(original.st_atime_ns, original.st_mtime_ns))
+
+        with commands.suspend_command("read", 2, [], *arguments, traced_path=source) as process:
+            mapping[:1] = b"b"
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+
+    assert process.returncode == 1
 
 
 @pytest.mark.parametrize("options", [[], ["--overwrite"]])

@@ -1,6 +1,5 @@
 """Changes that a tree copy does not detect, or reports falsely."""
 
-import mmap
 import os
 import subprocess
 
@@ -10,7 +9,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import wait_until
 from mounts import pause_process
 from test_tree_interference import (NAMES, count_files, create_tree, exchange_paths,
-                                    start_slow_copy, store_tree, suspend_comparison, suspend_copy)
+                                    start_slow_copy, store_tree, suspend_copy)
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
 
@@ -37,20 +36,6 @@ def test_tree_download_detects_two_exchanges(shared_cluster, directory, tmp_path
         exchange_paths(shared_cluster, *paths)
     origins = {path.read_bytes()[:1] for path in tmp_path.glob("a/inner/*")}
     check_promise(download.returncode != 0 or len(origins) == 1, "get mixed two trees")
-
-
-def test_tree_upload_detects_a_mapped_store_during_a_comparison(shared_cluster, directory,
-                                                                tmp_path):
-    source = create_tree(tmp_path, b"a") / "inner" / NAMES[0]
-    shared_cluster.run_command("put", "-r", f"{source.parent}/.", directory)
-    with source.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
-        original = source.stat()
-        mapping[:1] = b"a"
-        os.utime(source, ns=(original.st_atime_ns, original.st_mtime_ns))
-        with suspend_comparison(shared_cluster, source, directory, "--overwrite") as upload:
-            mapping[:1] = b"b"
-    is_current = shared_cluster.read_file(f"{directory}/{source.name}") == source.read_bytes()
-    check_promise(upload.returncode != 0 or is_current, "put skipped a modified source")
 
 
 @pytest.mark.root

@@ -330,18 +330,30 @@ class TreeCopier {
     }
     ASSIGN_OR_RETURN(const struct stat source,
                      GetLocalAttributes(GetLocalPath(path), /*dereference=*/true));
-    if (transfer_.overwrite && IsCompleteCopy(path))
-      return CheckSourceUnchanged(GetLocalPath(path), source);
+    if (transfer_.overwrite) {
+      const bool needs_verification = !EnableChangeDetection(GetLocalPath(path), source);
+      if (IsCompleteCopy(path)) return CheckSkippedSource(path, source, needs_verification);
+    }
     if (target.overwrite) RETURN_IF_ERROR(original_files_.ExpectRemoteFile(client_, target));
     SetModeAttribute(static_cast<mode_t>(status.permissions()), target.attributes);
     const absl::Status upload_status =
         UploadFromPath(client_, GetLocalPath(path), target, MakeTransferOptions()).status();
     if (upload_status.ok()) return absl::OkStatus();
+    const bool needs_verification =
+        absl::IsAlreadyExists(upload_status) && !EnableChangeDetection(GetLocalPath(path), source);
     const absl::Status result = AcceptIdenticalFile(upload_status, path);
-    if (result.ok()) return CheckSourceUnchanged(GetLocalPath(path), source);
+    if (result.ok()) return CheckSkippedSource(path, source, needs_verification);
     return absl::IsDataLoss(result)
                ? AddHint(result, "`rackfs put --overwrite` restores " + target.path)
                : result;
+  }
+
+  // With `needs_verification`, the change time is unreliable, so the files are compared again.
+  absl::Status CheckSkippedSource(const std::string& path, const struct stat& source,
+                                  bool needs_verification) {
+    absl::Status comparison = needs_verification ? CompareFiles(path) : absl::OkStatus();
+    RETURN_IF_ERROR(CheckSourceUnchanged(GetLocalPath(path), source));
+    return comparison;
   }
 
   absl::Status UploadSymlink(const std::string& path, PublishOptions target) {

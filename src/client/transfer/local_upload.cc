@@ -150,6 +150,12 @@ absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
 
 }  // namespace
 
+bool EnableChangeDetection(const std::string& local_path, const struct stat& attributes) {
+  const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(local_path, O_RDONLY);
+  return descriptor.ok() &&
+         EnableChangeDetection(LocalFile(descriptor->GetValue(), local_path), attributes);
+}
+
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
                                         const PublishOptions& target,
                                         const TransferOptions& options) {
