@@ -17,5 +17,8 @@ their snapshot only if it reaches the read index under the same ballot, since a 
 follower causes. It is now taken again for each ballot (`ExportOutlastsTheRestartOfAFollower`). An error of the output file during a follower's download was
 discarded, and now ends the command (`ExportReportsAFullOutputDisk`).
 
-**Open.** `status` does not name that leader; only its log has `snapshot failed`. No fix was attempted.
+**Open.** `status` does not name that leader; only its log has `snapshot failed`.
 `test_status_names_a_leader_without_space_for_a_snapshot` is an expected failure.
+
+**Failed attempt.** A new field of the status carried the leader's `SnapshotManager::has_operation_failed_`, with a warning in `status`.
+The test still failed, without that warning in the output. The cause was not determined.

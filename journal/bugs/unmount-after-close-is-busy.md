@@ -12,4 +12,8 @@ An `open` for writing, `close` and `umount2` from one process gave `EBUSY` in 24
 **Cost.** Only a `close` that overlaps the lookup waits. The lookup runs at most once every 10 s and does not reach the masters.
 
 **Open.** After `O_TRUNC` of a file that has data, the unmount fails in 20 of 40 runs; in 14 before either fix, and in none with release 0.2.0.
-The probable cause is a probe of the size that outlasts the request. No fix was attempted. The test is `unmount_succeeds_directly_after_a_truncation`.
+The probable cause is a probe of the size that outlasts the request. The test is `unmount_succeeds_directly_after_a_truncation`.
+
+**Attempt, not kept.** For a truncation, `KernelSizes::OfferAttributes` starts a probe before it records the size of its own reply. With the opposite order,
+the test passed 5 of 5 runs (200 unmounts). But the omitted probe also updates `verified_size` and `verified_sequence`, on which the placement of writes
+and the synchronization of sizes depend. That effect was not tested, and a misplaced write is worse than `EBUSY`.
