@@ -21,6 +21,6 @@ discarded, and now ends the command (`ExportReportsAFullOutputDisk`).
 `test_status_names_a_leader_without_space_for_a_snapshot` is an expected failure.
 
 **Attempt, not kept.** A new field of the status carried the leader's `SnapshotManager::has_operation_failed_`, with a warning in `status`.
-The test still failed, because it is flawed: the leader stored the snapshot 0.5 s after the failure, before `status` ran.
+The test still failed, because it was flawed: the leader stored the snapshot 0.5 s after the failure, before `status` ran.
 With the disk filled a second time and another backup, the snapshots keep failing; that variant passed with the change and failed without it, in one run each.
-The change extends the protocol and had no further tests. A fix needs that variant of the test.
+The change extends the protocol and had no further tests. The test now fills the disk again too.

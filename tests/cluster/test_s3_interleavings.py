@@ -299,6 +299,7 @@ def test_directory_key_is_never_read_without_its_metadata(cluster):
     assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}
 
 
+@pytest.mark.upgrade
 def test_directory_key_under_masters_of_0_2_0_is_read_with_its_metadata(cluster):
     start_released_cluster(cluster, "0.2.0")
     assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}

@@ -43,15 +43,22 @@ def test_status_names_a_leader_without_space_for_a_snapshot(small_master_cluster
         for name in "ab":
             cluster.run_command("snapshot", f"/tree{index}", f"/tree{index + 1}/{name}")
     leader = cluster.get_leader()
-    free_bytes = shutil.disk_usage(leader.data_directory).free
-    Path(leader.data_directory, "filler").write_bytes(bytes(free_bytes - MIB))
 
-    def has_snapshot_failed():
+    def has_snapshot_failed_repeatedly():
+        # A failed snapshot can free enough space for its repetition.
+        free_bytes = shutil.disk_usage(leader.data_directory).free
+        with Path(leader.data_directory, "filler").open("ab") as filler:
+            filler.write(bytes(max(0, free_bytes - MIB)))
+        cluster.run_command("mkdir", f"/{time.monotonic_ns()}")
+        initial_count = count_failures()
         cluster.try_command("master-state", "backup", tmp_path / "backup",
                             "--config", leader.config_file, "--timeout=2s")
-        return "snapshot failed" in Path(leader.log_file).read_text()
+        return count_failures() > initial_count > 0
 
-    wait_until(has_snapshot_failed)
+    def count_failures():
+        return Path(leader.log_file).read_text().count("snapshot failed")
+
+    wait_until(has_snapshot_failed_repeatedly)
     time.sleep(2)
 
     result = cluster.try_command("status")
