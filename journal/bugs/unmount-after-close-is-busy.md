@@ -17,3 +17,6 @@ The probable cause is a probe of the size that outlasts the request. The test is
 **Attempt, not kept.** For a truncation, `KernelSizes::OfferAttributes` starts a probe before it records the size of its own reply. With the opposite order,
 the test passed 5 of 5 runs (200 unmounts). But the omitted probe also updates `verified_size` and `verified_sequence`, on which the placement of writes
 and the synchronization of sizes depend. That effect was not tested, and a misplaced write is worse than `EBUSY`.
+
+A model that tested this fix also saw an unmount fail directly after the first `stat` of a subdirectory, in 2 of 12 runs, as with 0.2.0. That lookup starts the
+same probe, and no close follows it. No fix was tried, and the case has no test of its own.
