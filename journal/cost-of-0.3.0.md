@@ -69,18 +69,20 @@ creates were 13% and the mix 27% slower, both with disjoint ranges.
 
 ## The main job
 
-Release 0.2.0 and commit f80e79f ran `bench/main_job/run.py . --file-mib 768 --degraded 520` alternately, three times each, with seed 1 on 32 idle cores.
+Release 0.2.0 and commit e31aeb8 ran `bench/main_job/run.py . --file-mib 768 --degraded 520` alternately, three times each, with seed 1 on 32 idle cores.
 No request failed, and the script reported no violation.
 
-| Measure | 0.2.0 | f80e79f |
+| Measure | 0.2.0 | e31aeb8 |
 |---|---|---|
-| Storing 32 files, MB/s | 458 (448–472) | 461 (460–474) |
-| Scrubbing meanwhile, MB/s for each disk | 10.1 (9.5–11.1) | 7.8 (7.5–8.2) |
-| Goodput during repair, MB/s | 519 (518–520) | 519 (519–519) |
-| p99, ms | 824 (811–834) | 816 (799–818) |
-| Longest wait, s | 1.5 (1.4–1.6) | 1.4 (1.4–1.6) |
-| Repair time, s; bound 136–137 | 125 (124–130) | 127 (127–133) |
-| Repair's peak link share, % | 24.4 (24.2–24.5) | 24.0 (23.9–24.0) |
-| Machine's CPU s/GiB during repair | 14.4 (14.3–15.1) | 14.8 (14.4–14.9) |
+| Storing 32 files, MB/s | 451 (449–455) | 462 (460–486) |
+| Scrubbing meanwhile, MB/s for each disk | 11.4 (10.8–11.4) | 8.3 (7.9–8.8) |
+| Goodput during repair, MB/s | 518 (518–518) | 519 (519–520) |
+| p99, ms | 874 (842–885) | 813 (788–822) |
+| Longest wait, s | 1.5 (1.4–1.8) | 1.6 (1.4–1.6) |
+| Repair time, s | 129 (128–129) | 125 (123–136) |
+| Its bound, s | 138 (137–139) | 135 (131–142) |
+| Repair's peak link share, % | 24.3 (24.3–24.4) | 24.1 (24.0–24.1) |
+| Machine's CPU s/GiB during repair | 14.8 (14.5–14.9) | 15.0 (14.8–17.3) |
 
-Only the scrub rate and the link share have disjoint ranges. The cause of the lower scrub rate was not examined; no scrub was overdue.
+Only the scrub rate is worse beyond the ranges. Its cause was not examined; no scrub was overdue. An earlier series against f80e79f, before the second sync, showed the same.
+The p99 of 0.2.0 was 824 ms in that series, so the lower p99 here is no gain.

@@ -42,3 +42,6 @@ can still miss the bound for an even spread. The script allowed one more copy th
 `LightLossOfAnAssuredStreamActivatesItBehindAnyUplink`. The simulated network has no queues that drop packets.
 
 **Cost.** For 30 s after such loss, the uploads to a destination have about 10 ms of its link in flight, which slows distant clients. The main job was not measured again.
+
+**Last series.** All 20 scripts of repair and scrubbing passed three times (96d7903 once, a8839de twice) on ten reserved cores of a busy machine. This one took 22.7, 27.1 and
+22.9 s against bounds of 25.1, 26.4 and 25.5 s, at 57, 59 and 78% idle CPU. The second run passed only by the script's tolerance, so the known issue remains.
