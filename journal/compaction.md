@@ -49,7 +49,7 @@ that the file is idle, with no clock and no state per file.
 
 ## Measurements
 
-`tests/simulation/compaction_test.cc` checks that 200 records become one extent, that the disks end within 20%
+`tests/simulation/compaction/compaction_test.cc` checks that 200 records become one extent, that the disks end within 20%
 of the live bytes after four of five files are purged, that links stay below 25% in every second, and that rack
 repair keeps its bound while compaction runs.
 

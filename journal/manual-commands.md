@@ -17,7 +17,7 @@ The README, test and benchmark scripts ran on the build machine.
 |---|---|---|
 | `master-state restore masters.backup` as `rackfs` | Permission denied in root's home directory | The path is that of the backup step |
 | samtools with `HTS_S3_HOST=HOST:443`, for the gateway on port 443 | Permission denied. It works without `:443`, and with port 8443 | The table says to omit it |
-| `pytest tests/cluster/test_round_trip.py`, the example of one test | It includes the 10 GiB tests, and filled 24 GiB | Another example |
+| `pytest tests/cluster/transfer/test_round_trip.py`, the example of one test | It includes the 10 GiB tests, and filled 24 GiB | Another example |
 
 The table of units also omitted that `rackfs` must own the gateway's configuration.
 

@@ -21,4 +21,4 @@ Both hit correct programs, while the bug needs a program that closes a descripto
 needs ptrace permission, and reads `/proc` for each lock attempt.
 
 **Tests.** `test_lock_request_on_a_closed_descriptor_leaves_no_lock` and `test_lock_request_on_a_closed_handle_releases_no_later_lock` are expected failures.
-`tests/cluster/test_mount_closed_locks.py` has the valid calls that a fix must not fail.
+`tests/cluster/mount/test_mount_closed_locks.py` has the valid calls that a fix must not fail.

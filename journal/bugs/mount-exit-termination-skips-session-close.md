@@ -9,4 +9,4 @@ its locks would have stayed held, until `session.timeout`. Release 0.2.0 also en
 
 **Fix.** The mount ignores SIGTERM once it has stopped serving.
 
-**Test.** `tests/cluster/test_mount_exit.py`.
+**Test.** `tests/cluster/mount/test_mount_exit.py`.

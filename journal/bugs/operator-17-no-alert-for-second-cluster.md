@@ -6,5 +6,5 @@
 
 **Fix.** The rule fires for each job that has targets but no master's metric, and when there is no job at all.
 
-**Test.** `test_loss_of_all_masters_of_one_of_two_clusters_is_critical` in `tests/cluster/test_alert_rules.py` failed before the fix. The original
+**Test.** `test_loss_of_all_masters_of_one_of_two_clusters_is_critical` in `tests/cluster/observability/test_alert_rules.py` failed before the fix. The original
 script needs a Prometheus server; the test evaluates the same rule file with `promtool`.

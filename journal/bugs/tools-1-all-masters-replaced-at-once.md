@@ -11,4 +11,4 @@ own, `client.toml` pointed to it, and every `replace-master` succeeded there. Th
 
 **Remains.** `init` compares only with its previous output, so several runs without `replace-master` in between can still reach that state.
 
-**Test.** `test_replacement_of_all_masters_needs_the_flag_for_their_loss` in `tests/cluster/test_init.py`.
+**Test.** `test_replacement_of_all_masters_needs_the_flag_for_their_loss` in `tests/cluster/cli/test_init.py`.

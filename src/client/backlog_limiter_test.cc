@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "common/testing.h"
-#include "master/credit_allocator.h"
+#include "master/service/credit_allocator.h"
 #include "runtime/simulated/simulated_world.h"
 
 namespace rackfs {

@@ -8,8 +8,8 @@
 #include "client/client_core.h"
 #include "common/testing.h"
 #include "runtime/synchronization.h"
-#include "simulation/simulated_cluster.h"
-#include "simulation/simulation_log.h"
+#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/simulation_log.h"
 
 namespace rackfs {
 

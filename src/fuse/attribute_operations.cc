@@ -201,7 +201,7 @@ void FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> m
     if (must_wait()) continue;
     const uint64_t extension_sequence = sizes_.GetExtensionSequence(file_id);
     sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
-    // The delegation can have lapsed again, and even have returned.
+    // The delegation can have expired again, and even have returned.
     if (!must_wait() && sizes_.GetExtensionSequence(file_id) == extension_sequence) return;
   } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
 }

@@ -7,7 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
-#include "fuse/caller_inspection.h"
+#include "fuse/kernel/caller_inspection.h"
 
 namespace rackfs {
 namespace {
@@ -233,7 +233,7 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
   if (HasExpired() && nodes_.HasSubdirectory(node_id)) {
     ASSIGN_OR_RETURN(const DirectoryChanges changes,
                      WaitForResult(client_.ListDirectoryChanges(GetRootId(), applied_version_)));
-    const BlockingLock lock(lapse_check_mutex_);
+    const BlockingLock lock(expiry_check_mutex_);
     if (HasExpired()) {
       ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
       for (const Mismatch& mismatch : mismatches)

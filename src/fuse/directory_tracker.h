@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "fuse/background_tasks.h"
-#include "fuse/kernel_directories.h"
+#include "fuse/kernel/kernel_directories.h"
 #include "fuse/request_loop.h"
 #include "rackfs/client.h"
 
@@ -55,7 +55,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   // Fails for a revoked directory, and for one that `thread_id` may have reached through an
   // outdated
-  // "..". Blocks only during a lapse of the delegation and shortly after it.
+  // "..". Blocks only during an expiry of the delegation and shortly after it.
   absl::Status CheckNode(uint64_t node_id, pid_t thread_id);
 
  private:
@@ -82,7 +82,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   std::set<uint64_t> GetChangedIds(const DirectoryChanges& changes) const;
   absl::StatusOr<std::vector<Mismatch>> FindMismatches(const std::set<uint64_t>& file_ids);
-  // After a lapse, makes CheckNode() fail for the ancestors that ".." should no longer reach.
+  // After an expiry, makes CheckNode() fail for the ancestors that ".." should no longer reach.
   void FenceFormerAncestors(const Mismatch& mismatch, const std::set<uint64_t>& node_ids);
   bool IsFenced(uint64_t node_id, pid_t thread_id);
   std::set<uint64_t> ListFormerAncestors(const Mismatch& mismatch) const;
@@ -105,7 +105,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   // TimePoint::min() once the lookup of CacheProbeDirectory() has ended.
   std::atomic<TimePoint> caching_start_time_ = TimePoint::min();
   // Bounds the queries of CheckNode().
-  FifoMutex lapse_check_mutex_;
+  FifoMutex expiry_check_mutex_;
 
   Mutex mutex_;
   std::shared_ptr<ReadDelegation> delegation_ ABSL_GUARDED_BY(mutex_);

@@ -15,8 +15,8 @@
 
 #include "common/metrics.h"
 #include "common/status.h"
-#include "fuse/caller_inspection.h"
 #include "fuse/file_system.h"
+#include "fuse/kernel/caller_inspection.h"
 #include "fuse/request_loop.h"
 
 namespace rackfs {
@@ -122,16 +122,16 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
       return;
     }
     const std::shared_ptr<SharedFile>& shared_file = *opened;
-    const auto has_lapsed = [shared_file] {
+    const auto has_expired = [shared_file] {
       return shared_file->delegation && !shared_file->delegation->IsConfirmationCurrent();
     };
-    if (!has_lapsed()) {
+    if (!has_expired()) {
       send_reply(shared_file);
       return;
     }
-    // A grant that has waited for a failover has already lapsed, and the first append would fail.
+    // A grant that has waited for a failover has already expired, and the first append would fail.
     tasks_.StartTask([=, this, deadline = TimePoint::clock::now() + kRenewalTimeout] {
-      while (has_lapsed() && TimePoint::clock::now() < deadline &&
+      while (has_expired() && TimePoint::clock::now() < deadline &&
              tasks_.Sleep(kDelegationPollInterval)) {
       }
       send_reply(shared_file);

@@ -14,15 +14,15 @@
 #include "fuse/directory_cursor.h"
 #include "fuse/directory_tracker.h"
 #include "fuse/handle_table.h"
-#include "fuse/kernel_pages.h"
+#include "fuse/kernel/kernel_pages.h"
+#include "fuse/kernel/outage_check.h"
+#include "fuse/kernel/pending_page_reads.h"
+#include "fuse/kernel/position_guard.h"
+#include "fuse/kernel/recent_lookups.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
-#include "fuse/outage_check.h"
-#include "fuse/pending_page_reads.h"
-#include "fuse/position_guard.h"
 #include "fuse/posix_mapping.h"
 #include "fuse/read_cursor.h"
-#include "fuse/recent_lookups.h"
 #include "fuse/replies.h"
 #include "fuse/request_loop.h"
 #include "rackfs/client.h"
@@ -216,7 +216,7 @@ class FileSystem {
   // and the kernel has the exact size, or until the timeout.
   void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
 
-  // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if a lapse has begun
+  // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if an expiry has begun
   // before or during that.
   void ReplyToLockedRequest(fuse_ino_t inode, bool blocks_appends,
                             std::function<void()> send_reply);

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kWriteBackInterval = 1s;
 // The leader waits 600 ms longer than a delegation is valid.
-constexpr Duration kLapseCheckInterval = 100ms;
+constexpr Duration kExpiryCheckInterval = 100ms;
 constexpr Duration kBlockedPageTimeout = 20ms;
 constexpr Duration kInodePollInterval = 1ms;
 // Each worker waits for one commit at a time.
@@ -23,7 +23,7 @@ constexpr size_t kMaxWorkerCount = 128;
 void OpenFileTable::Start(fuse_session* session) {
   session_ = session;
   tasks_.StartTask([this] { RunWriteBack(); });
-  if (has_feature_level_2_) tasks_.StartTask([this] { RunLapseChecks(); });
+  if (has_feature_level_2_) tasks_.StartTask([this] { RunExpiryChecks(); });
 }
 
 void OpenFileTable::OpenFile(uint64_t file_id, uint64_t node_id, OpenCallback callback) {
@@ -167,8 +167,8 @@ void OpenFileTable::AnswerRecall(SharedFile& file) {
   }
 }
 
-void OpenFileTable::RunLapseChecks() {
-  while (tasks_.Sleep(kLapseCheckInterval)) {
+void OpenFileTable::RunExpiryChecks() {
+  while (tasks_.Sleep(kExpiryCheckInterval)) {
     for (const auto& file : ListFiles()) {
       sizes_.CheckDelegation(file->file_id);
       if (file->delegation->IsConfirmationCurrent() || !file->has_new_pages.exchange(false))

@@ -12,12 +12,12 @@
 
 #include "fuse/advisory_locks.h"
 #include "fuse/background_tasks.h"
-#include "fuse/kernel_pages.h"
-#include "fuse/kernel_sizes.h"
+#include "fuse/kernel/kernel_pages.h"
+#include "fuse/kernel/kernel_sizes.h"
+#include "fuse/kernel/page_read_watches.h"
+#include "fuse/kernel/truncation_guard.h"
 #include "fuse/lock_waiters.h"
-#include "fuse/page_read_watches.h"
 #include "fuse/replies.h"
-#include "fuse/truncation_guard.h"
 #include "fuse/write_queue.h"
 #include "rackfs/client.h"
 
@@ -47,7 +47,7 @@ struct SharedFile {
   std::atomic<bool> has_writer = false;
   // Set before the first read into the page cache.
   std::atomic<bool> has_cached_pages = false;
-  // Set by each such read, and cleared when a lapse drops the pages.
+  // Set by each such read, and cleared when an expiry drops the pages.
   std::atomic<bool> has_new_pages = false;
   // Set while the file waits for a write-back, and during it.
   std::atomic<bool> has_write_back = false;
@@ -100,8 +100,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   std::vector<std::shared_ptr<SharedFile>> ListFiles();
   void ReceiveRecall(uint64_t file_id);
   void AnswerRecall(SharedFile& file);
-  // Keeps the kernel from answering alone for the files whose delegations have lapsed.
-  void RunLapseChecks();
+  // Keeps the kernel from answering alone for the files whose delegations have expired.
+  void RunExpiryChecks();
   void RunWriteBack();
   void RunWriteBackWorker();
 

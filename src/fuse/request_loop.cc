@@ -20,8 +20,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fuse/caller_inspection.h"
-#include "fuse/kernel_messages.h"
+#include "fuse/kernel/caller_inspection.h"
+#include "fuse/kernel/kernel_messages.h"
 #include "runtime/linux/adaptive_polling.h"
 #include "runtime/linux/system_call.h"
 

@@ -9,7 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "fuse/kernel_sizes.h"
+#include "fuse/kernel/kernel_sizes.h"
 #include "fuse/request_loop.h"
 #include "fuse/write_through_mode.h"
 #include "rackfs/client.h"

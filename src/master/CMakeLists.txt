@@ -1,3 +1,3 @@
 rackfs_add_module(master
-  SUBDIRECTORIES delegation
+  SUBDIRECTORIES compaction delegation service
   DEPENDS rackfs_control rackfs_metadata rackfs_paxos rackfs_protocol)

@@ -52,7 +52,7 @@ bool CommandLog::IsRestoreTimeUnknown() const {
          state_.GetAppliedAcceptanceUnixMs() == 0;
 }
 
-void CommandLog::NotePendingRollback() {
+void CommandLog::RecordPendingRollback() {
   if (!liveness_.HasClusterTime()) return;
   pending_rollback_unix_ms_ = GetCommandTimeMs();
   noted_epoch_ = GetClusterState().GetEpoch();

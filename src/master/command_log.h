@@ -36,7 +36,7 @@ class CommandLog : public MasterContext {
   // True from the start of restored masters, or the detection of a rollback, until its acceptance.
   bool IsRollbackPending() const;
 
-  // True if neither the log nor NotePendingRollback() has recorded a time of the last restore.
+  // True if neither the log nor RecordPendingRollback() has recorded a time of the last restore.
   bool IsRestoreTimeUnknown() const;
 
   // Called once the stored state is loaded. Its epoch counts as a recent acceptance only if the
@@ -46,7 +46,7 @@ class CommandLog : public MasterContext {
   }
 
   // Called periodically while IsRollbackPending() or IsRestoreTimeUnknown().
-  void NotePendingRollback();
+  void RecordPendingRollback();
 
   // See BatchResponse.history_version.
   uint64_t GetHistoryVersion() const;

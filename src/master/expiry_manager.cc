@@ -149,7 +149,7 @@ Task<> ExpiryManager::MaintainNamespace() {
     // The current time is an upper bound of an unknown restore time.
     if (log_.IsRollbackPending() || log_.IsRestoreTimeUnknown()) {
       rollback_time_ = runtime_.GetTime();
-      log_.NotePendingRollback();
+      log_.RecordPendingRollback();
     }
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));

@@ -9,10 +9,10 @@
 #include "common/constants.h"
 #include "common/settings.h"
 #include "master/control/control_settings.h"
-#include "metadata/memory_budget.h"
+#include "metadata/teams/memory_budget.h"
 #include "paxos/paxos_settings.h"
-#include "paxos/recovered_state.h"
 #include "paxos/replicated_log.h"
+#include "paxos/storage/recovered_state.h"
 #include "runtime/network.h"
 
 namespace rackfs {

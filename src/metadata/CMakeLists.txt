@@ -1,4 +1,6 @@
-rackfs_add_module(metadata DEPENDS rackfs_cluster_state rackfs_common rackfs_protocol)
+rackfs_add_module(metadata
+  SUBDIRECTORIES changes mutations namespace queries snapshot teams
+  DEPENDS rackfs_cluster_state rackfs_common rackfs_protocol)
 
 add_executable(metadata_benchmark metadata_benchmark_main.cc)
 target_link_libraries(metadata_benchmark PRIVATE rackfs_metadata)

@@ -3,7 +3,7 @@
 #include <absl/strings/str_format.h>
 
 #include "metadata/cluster/backup_holds.h"
-#include "metadata/state_snapshot.h"
+#include "metadata/snapshot/state_snapshot.h"
 #include "proto/cluster_snapshot.pb.h"
 #include "proto/command.pb.h"
 

@@ -14,8 +14,8 @@
 
 #include "common/identifiers.h"
 #include "metadata/cluster/cluster_state.h"
-#include "metadata/memory_budget.h"
-#include "metadata/read_scopes.h"
+#include "metadata/queries/read_scopes.h"
+#include "metadata/teams/memory_budget.h"
 #include "paxos/state_machine.h"
 #include "proto/command.pb.h"
 #include "proto/master.pb.h"

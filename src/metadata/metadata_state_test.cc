@@ -9,7 +9,7 @@
 
 #include "metadata/namespace_model.h"
 #include "metadata/state_fixture.h"
-#include "metadata/usage.h"
+#include "metadata/teams/usage.h"
 
 namespace rackfs::metadata {
 namespace {

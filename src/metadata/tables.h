@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "metadata/changes/directory_history.h"
+#include "metadata/changes/removal_history.h"
 #include "metadata/cluster/cluster_state.h"
-#include "metadata/directory_history.h"
-#include "metadata/emptied_directories.h"
-#include "metadata/extent_store.h"
-#include "metadata/inode_table.h"
-#include "metadata/lock_table.h"
-#include "metadata/removal_history.h"
-#include "metadata/session_table.h"
-#include "metadata/team_table.h"
-#include "metadata/tree_copier.h"
+#include "metadata/mutations/emptied_directories.h"
+#include "metadata/namespace/extent_store.h"
+#include "metadata/namespace/inode_table.h"
+#include "metadata/namespace/lock_table.h"
+#include "metadata/namespace/tree_copier.h"
+#include "metadata/teams/session_table.h"
+#include "metadata/teams/team_table.h"
 
 namespace rackfs::metadata {
 

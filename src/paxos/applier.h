@@ -4,8 +4,8 @@
 #include <functional>
 #include <string>
 
+#include "paxos/core/proposal_pacer.h"
 #include "paxos/core_driver.h"
-#include "paxos/proposal_pacer.h"
 #include "paxos/state_machine.h"
 
 namespace rackfs::paxos {

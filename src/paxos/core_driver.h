@@ -3,9 +3,9 @@
 #include <map>
 #include <string>
 
-#include "paxos/consensus_core.h"
-#include "paxos/log_store.h"
+#include "paxos/core/consensus_core.h"
 #include "paxos/paxos_options.h"
+#include "paxos/storage/log_store.h"
 #include "rpc/rpc_client.h"
 #include "runtime/synchronization.h"
 

@@ -1,4 +1,4 @@
-#include "paxos/consensus_core.h"
+#include "paxos/core/consensus_core.h"
 #include "paxos/testing/group_test_fixture.h"
 
 namespace rackfs::paxos {

@@ -4,8 +4,8 @@
 
 #include "common/check.h"
 #include "common/crc32c.h"
-#include "paxos/log_format.h"
-#include "paxos/memory_log.h"
+#include "paxos/core/memory_log.h"
+#include "paxos/storage/log_format.h"
 
 namespace rackfs::paxos {
 namespace {

@@ -4,11 +4,11 @@
 #include <functional>
 
 #include "paxos/applier.h"
+#include "paxos/core/read_index_batcher.h"
 #include "paxos/core_driver.h"
 #include "paxos/member_replacer.h"
-#include "paxos/read_index_batcher.h"
-#include "paxos/snapshot_manager.h"
-#include "paxos/state_loader.h"
+#include "paxos/storage/snapshot_manager.h"
+#include "paxos/storage/state_loader.h"
 
 namespace rackfs {
 namespace {

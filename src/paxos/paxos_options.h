@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "paxos/paxos_settings.h"
-#include "paxos/recovered_state.h"
 #include "paxos/replicated_log.h"
+#include "paxos/storage/recovered_state.h"
 
 namespace rackfs {
 

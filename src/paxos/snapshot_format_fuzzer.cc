@@ -4,7 +4,7 @@
 
 #include "common/check.h"
 #include "common/crc32c.h"
-#include "paxos/snapshot_format.h"
+#include "paxos/storage/snapshot_format.h"
 
 namespace rackfs::paxos {
 namespace {

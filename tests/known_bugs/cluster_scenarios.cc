@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "runtime/synchronization.h"
-#include "simulation/control_fixture.h"
-#include "simulation/last_replica_fixture.h"
-#include "simulation/simulated_transfer.h"
+#include "simulation/harness/control_fixture.h"
+#include "simulation/harness/simulated_transfer.h"
+#include "simulation/repair/last_replica_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -1,5 +1,5 @@
 // Each test asserts only its preconditions, and records a measurement as a property.
-#include "simulation/sparse_files_fixture.h"
+#include "simulation/compaction/sparse_files_fixture.h"
 
 namespace rackfs {
 namespace {

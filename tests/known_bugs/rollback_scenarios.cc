@@ -2,8 +2,8 @@
 // asserts only its preconditions, and records a measurement as a property.
 
 #include "runtime/synchronization.h"
-#include "simulation/restore_fixture.h"
-#include "simulation/unchosen_commit_fixture.h"
+#include "simulation/restore/restore_fixture.h"
+#include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -1,4 +1,4 @@
-"""One expected failure for each of the README's known issues: `make test-known-bugs`.
+"""One expected failure for each row of docs/known-issues.md: `make test-known-bugs`.
 
 A script starts its own cluster. It exits with 1 while its bug exists, with 0 if the promise holds,
 and with 2 after its own error, which fails the test. The argument `control` omits its trigger.

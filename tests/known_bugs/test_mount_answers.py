@@ -18,7 +18,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import MIB, CommandLine, wait_until
 from mounts import get_errno, open_descriptor, run_mount
 from test_mount_closed_locks import block_lock_call, is_locked, pack_byte_lock
-from test_mount_lapses import CLUSTER_OPTIONS, has_extended_size
+from test_mount_expiry import CLUSTER_OPTIONS, has_extended_size
 from test_mount_liveness import MAPPING_PROGRAM, is_waiting_for_page
 from test_mount_locks import CREATE_FLAGS, FLOCK_FORMAT
 from test_mount_pages import send_range
@@ -128,7 +128,7 @@ def test_current_directory_never_appears_removed_during_a_rename(mount, other_mo
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_sendfile_returns_no_zeros_during_a_lapse(memory_cluster, tmp_path):
+def test_sendfile_returns_no_zeros_during_an_expiry(memory_cluster, tmp_path):
     """The first page blocks the removal of the last."""
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
     size = 16 * MIB + 1

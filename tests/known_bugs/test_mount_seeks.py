@@ -10,7 +10,7 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import wait_until
 from mounts import open_descriptor, pause_process, run_mount_process
-from test_mount_lapses import has_extended_size
+from test_mount_expiry import has_extended_size
 from test_s3_limits import RACE_SECONDS
 
 pytestmark = pytest.mark.known_bug

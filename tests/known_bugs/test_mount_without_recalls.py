@@ -13,7 +13,7 @@ from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import wait_until
 from mounts import open_descriptor, pause_process, run_mount, run_mount_process
 from test_mount_coherence import append_bytes, get_kernel_size
-from test_mount_lapses import has_extended_size
+from test_mount_expiry import has_extended_size
 from test_stored_cluster import stored_cluster  # noqa: F401
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]

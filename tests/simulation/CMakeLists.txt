@@ -5,6 +5,7 @@ set(record_test SimulationTest.RecordsOf64Writers*)
 set(model_test SimulationTest.RandomOperationSequences*)
 
 rackfs_add_module(simulation
+  SUBDIRECTORIES compaction harness repair restore workloads
   DEPENDS rackfs_chunkserver rackfs_client rackfs_master rackfs_simulated_runtime
   TEST_FILTER -${record_test}:${model_test}
   TEST_SHARD_COUNT 8)

@@ -1,6 +1,6 @@
 // Leaders with a partial connectivity, and servers that keep failing and returning.
 
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "chunkserver/chunkserver.h"
 #include "common/metrics.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

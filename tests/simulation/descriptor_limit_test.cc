@@ -1,4 +1,4 @@
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -12,7 +12,7 @@
 #include "protocol/block_checksums.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "common/release_version.h"
 #include "runtime/synchronization.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -1,6 +1,6 @@
 // One team sends random, valid requests that multiply metadata, to masters with little memory.
 #include "common/heap_usage.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "master/control/cluster_controller.h"
 #include "master/control/leader_term.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "common/feature_level.h"
 #include "runtime/synchronization.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -1,5 +1,5 @@
 // The registration of chunkservers that restart.
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

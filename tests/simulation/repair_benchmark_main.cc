@@ -11,9 +11,9 @@
 #include <absl/strings/str_format.h>
 
 #include "runtime/synchronization.h"
-#include "simulation/link_observer.h"
-#include "simulation/simulated_cluster.h"
-#include "simulation/simulation_log.h"
+#include "simulation/harness/link_observer.h"
+#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/simulation_log.h"
 
 namespace rackfs {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "master/control/cluster_controller.h"
 #include "protocol/cluster_status.h"
-#include "simulation/report_checker.h"
-#include "simulation/restore_fixture.h"
+#include "simulation/harness/report_checker.h"
+#include "simulation/restore/restore_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -3,7 +3,7 @@
 #include "common/error_proto.h"
 #include "protocol/master_methods.h"
 #include "protocol/relay_method.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -1,5 +1,5 @@
 // Servers that send heartbeats, but that the leader has no reason to call.
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

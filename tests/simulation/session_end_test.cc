@@ -1,7 +1,7 @@
 // The masters end large sessions one at a time, because they serve nobody while they apply
 // commands.
 #include "runtime/synchronization.h"
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

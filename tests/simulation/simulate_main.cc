@@ -13,8 +13,8 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
 
-#include "simulation/coverage_counts.h"
-#include "simulation/simulation.h"
+#include "simulation/harness/coverage_counts.h"
+#include "simulation/harness/simulation.h"
 
 namespace rackfs {
 namespace {

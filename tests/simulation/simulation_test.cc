@@ -1,4 +1,4 @@
-#include "simulation/simulation.h"
+#include "simulation/harness/simulation.h"
 
 #include "common/testing.h"
 

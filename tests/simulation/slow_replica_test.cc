@@ -1,5 +1,5 @@
 // Background tasks that read a disk or link whose real rate is far below the configured one.
-#include "simulation/control_fixture.h"
+#include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
 namespace {

@@ -9,9 +9,9 @@
 
 #include "common/status.h"
 #include "runtime/synchronization.h"
-#include "simulation/simulated_cluster.h"
-#include "simulation/simulated_transfer.h"
-#include "simulation/simulation_log.h"
+#include "simulation/harness/simulated_cluster.h"
+#include "simulation/harness/simulated_transfer.h"
+#include "simulation/harness/simulation_log.h"
 
 namespace rackfs {
 namespace {

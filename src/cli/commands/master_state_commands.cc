@@ -17,7 +17,7 @@
 #include "common/status.h"
 #include "common/units.h"
 #include "metadata/lineage.h"
-#include "paxos/backup.h"
+#include "paxos/backup/backup.h"
 #include "protocol/master_methods.h"
 #include "runtime/linux/linux_runtime.h"
 

@@ -16,7 +16,7 @@
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
-#include "paxos/storage_layout.h"
+#include "paxos/storage/storage_layout.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/system_call.h"
 

@@ -1,7 +1,7 @@
 #include "client/transfer/download.h"
 
 #include "client/testing.h"
-#include "simulation/simulated_transfer.h"
+#include "simulation/harness/simulated_transfer.h"
 
 namespace rackfs {
 namespace {

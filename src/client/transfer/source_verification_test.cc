@@ -6,7 +6,7 @@
 #include "client/testing.h"
 #include "client/transfer/upload.h"
 #include "common/crc32c.h"
-#include "simulation/simulated_transfer.h"
+#include "simulation/harness/simulated_transfer.h"
 
 namespace rackfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "client/testing.h"
 #include "client/transfer/upload.h"
-#include "simulation/simulated_transfer.h"
+#include "simulation/harness/simulated_transfer.h"
 
 namespace rackfs {
 namespace {

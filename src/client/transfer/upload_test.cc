@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "client/testing.h"
-#include "simulation/simulated_transfer.h"
+#include "simulation/harness/simulated_transfer.h"
 
 namespace rackfs {
 namespace {

@@ -27,7 +27,7 @@ constexpr Duration kLeaseReturnTimeout = 2s;
 
 }  // namespace
 
-ChunkLease::~ChunkLease() {
+OpenChunk::~OpenChunk() {
   writer->SetObserver(nullptr);
   if (!is_sealed) pool.ReturnChunk(std::move(writer));
   --pool.lease_count_;
@@ -41,15 +41,15 @@ ChunkPool::ChunkPool(ClientContext& context)
       idle_leases_(context.runtime, kMaxIdleLeaseCount),
       chunk_capacity_(kMaxChunkBytes) {}
 
-Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> ChunkPool::AcquireChunk(uint64_t byte_count,
-                                                                          TimePoint deadline) {
+Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> ChunkPool::AcquireChunk(uint64_t byte_count,
+                                                                         TimePoint deadline) {
   while (true) {
     if (std::shared_ptr<ChunkWriter> chunk = TakeChunk(byte_count)) {
       if (chunk->GetDurableLength() == 0 && chunks_.size() < batch_size_ / 2) {
         StartAllocation(context_.GetDeadline());
       }
       ++lease_count_;
-      co_return std::make_shared<ChunkLease>(*this, std::move(chunk));
+      co_return std::make_shared<OpenChunk>(*this, std::move(chunk));
     }
     // The margin lets an allocation that fails at the deadline report its cause.
     const TimePoint wait_deadline = deadline + context_.config.timeout / 8;

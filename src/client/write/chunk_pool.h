@@ -15,12 +15,12 @@ class ChunkPool;
 
 // The exclusive use of an open chunk. Destruction returns the chunk to its pool, which may then
 // seal it, so a lease must be held until the frames written under it are committed or discarded.
-struct ChunkLease {
-  ChunkLease(ChunkPool& chunk_pool, std::shared_ptr<ChunkWriter> chunk_writer)
+struct OpenChunk {
+  OpenChunk(ChunkPool& chunk_pool, std::shared_ptr<ChunkWriter> chunk_writer)
       : pool(chunk_pool), writer(std::move(chunk_writer)) {}
-  ChunkLease(const ChunkLease&) = delete;
-  ChunkLease& operator=(const ChunkLease&) = delete;
-  ~ChunkLease();
+  OpenChunk(const OpenChunk&) = delete;
+  OpenChunk& operator=(const OpenChunk&) = delete;
+  ~OpenChunk();
 
   ChunkPool& pool;
   std::shared_ptr<ChunkWriter> writer;
@@ -39,8 +39,8 @@ class ChunkPool {
   explicit ChunkPool(ClientContext& context);
 
   // Returns a chunk with room for `byte_count` bytes, preferably a partly used one.
-  Task<absl::StatusOr<std::shared_ptr<ChunkLease>>> AcquireChunk(uint64_t byte_count,
-                                                                 TimePoint deadline);
+  Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> AcquireChunk(uint64_t byte_count,
+                                                                TimePoint deadline);
 
   // Returns the permission to keep `lease_count` leases without writing to them, or null if the
   // idle writers already keep too many.
@@ -49,7 +49,7 @@ class ChunkPool {
   }
 
  private:
-  friend struct ChunkLease;
+  friend struct OpenChunk;
 
   // Returns false if the pool is empty and no active writer ends a lease in time.
   Task<bool> WaitForReturnedChunk(TimePoint deadline);

@@ -129,7 +129,7 @@ Task<absl::Status> WritePipeline::DispatchFrames() {
         co_await backoff.WaitForRetry(context_.runtime, failure, deadline);
       }
     } else if (const Frame* frame = PlaceFrames()) {
-      CO_ASSIGN_OR_RETURN(std::shared_ptr<ChunkLease> lease,
+      CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenChunk> lease,
                           co_await context_.chunk_pool.AcquireChunk(frame->data.size(), deadline));
       if (!status_.ok()) break;
       lease->writer->SetObserver(&progress_);
@@ -156,7 +156,7 @@ absl::Status WritePipeline::ReclaimFailedFrames() {
 const WritePipeline::Frame* WritePipeline::PlaceFrames() {
   for (Frame& frame : frames_) {
     if (frame.lease) continue;
-    std::optional<std::shared_ptr<ChunkLease>> lease = ChooseChunk(frame);
+    std::optional<std::shared_ptr<OpenChunk>> lease = ChooseChunk(frame);
     if (!lease) break;
     frame.lease = *std::move(lease);
     if (!frame.lease) return &frame;
@@ -170,13 +170,13 @@ const WritePipeline::Frame* WritePipeline::PlaceFrames() {
   return nullptr;
 }
 
-std::optional<std::shared_ptr<ChunkLease>> WritePipeline::ChooseChunk(const Frame& frame) {
-  std::erase_if(leases_, [&](const std::shared_ptr<ChunkLease>& lease) {
+std::optional<std::shared_ptr<OpenChunk>> WritePipeline::ChooseChunk(const Frame& frame) {
+  std::erase_if(leases_, [&](const std::shared_ptr<OpenChunk>& lease) {
     return !lease->writer->CanAppend(frame.data.size());
   });
-  std::shared_ptr<ChunkLease> most_recent;
-  std::shared_ptr<ChunkLease> least_loaded;
-  for (const std::shared_ptr<ChunkLease>& lease : leases_) {
+  std::shared_ptr<OpenChunk> most_recent;
+  std::shared_ptr<OpenChunk> least_loaded;
+  for (const std::shared_ptr<OpenChunk>& lease : leases_) {
     if (lease->last_sequence >= frame.sequence) continue;
     if (!most_recent || lease->last_sequence > most_recent->last_sequence) most_recent = lease;
     if (!least_loaded ||
@@ -184,7 +184,7 @@ std::optional<std::shared_ptr<ChunkLease>> WritePipeline::ChooseChunk(const Fram
       least_loaded = lease;
     }
   }
-  const auto has_backlog = [this](const ChunkLease& lease) {
+  const auto has_backlog = [this](const OpenChunk& lease) {
     return lease.writer->GetPendingBytes() >= context_.write_tuning.min_stripe_backlog_bytes;
   };
   if (!most_recent || stripe_bytes_ < context_.write_tuning.min_stripe_bytes ||

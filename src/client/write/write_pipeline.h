@@ -69,7 +69,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
     uint64_t sequence = 0;
     Buffer data;
     // Both are null while the frame has no chunk.
-    std::shared_ptr<ChunkLease> lease;
+    std::shared_ptr<OpenChunk> lease;
     std::shared_ptr<const ChunkFrame> placement;
     // False once a chunk has failed between the frame's write and its sync. Otherwise, frequent
     // failures would prevent all progress, and each repeated write would restart the timeout.
@@ -89,7 +89,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Returns the first frame for which none of `leases_` is suitable, or null.
   const Frame* PlaceFrames();
   // Returns null if `frame` needs another chunk, and nullopt if that depends on a pending credit.
-  std::optional<std::shared_ptr<ChunkLease>> ChooseChunk(const Frame& frame);
+  std::optional<std::shared_ptr<OpenChunk>> ChooseChunk(const Frame& frame);
   uint64_t GetAcknowledgedBytes() const;
 
   // Returns the number of frames and bytes of the longest durable prefix that one commit can take.
@@ -118,7 +118,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   std::optional<uint64_t> rollback_count_;
 
   // The chunks that take new frames.
-  std::vector<std::shared_ptr<ChunkLease>> leases_;
+  std::vector<std::shared_ptr<OpenChunk>> leases_;
   // Covers `leases_` from MarkIdle() until the next bytes are added.
   Semaphore::Permit idle_permit_;
   // The bytes that have gone to one chunk in a row.

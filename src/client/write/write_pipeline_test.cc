@@ -1,5 +1,5 @@
 #include "client/testing.h"
-#include "simulation/concurrent_writes.h"
+#include "simulation/harness/concurrent_writes.h"
 
 namespace rackfs {
 namespace {

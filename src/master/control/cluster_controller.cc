@@ -81,13 +81,13 @@ Task<absl::StatusOr<proto::DrainResponse>> ClusterController::Drain(proto::Drain
   if (!request.is_poll()) lock = co_await drain_mutex_.Acquire();
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
   co_return co_await DrainTarget(term->GetContext(), term->GetMonitor(), term->GetTracker(),
-                                 term->GetReleaseChecker(), std::move(request));
+                                 term->GetDeletionChecker(), std::move(request));
 }
 
 Task<absl::Status> ClusterController::RemoveServer(proto::RemoveServer request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
   co_return co_await RemoveDrainedServer(term->GetContext(), term->GetTracker(),
-                                         term->GetReleaseChecker(), std::move(request));
+                                         term->GetDeletionChecker(), std::move(request));
 }
 
 Task<absl::Status> ClusterController::SetMaintenance(

@@ -35,13 +35,13 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
                {.on_disk_refreshed = std::bind_front(&LeaderTerm::ExamineDisk, this),
                 .on_findings =
                     std::bind_front(&FindingCollector::RequestCollection, &finding_collector_)}),
-      checker_(context_, std::bind_front(&Scrubber::NoteBadReplica, &scrubber_)),
+      checker_(context_, std::bind_front(&Scrubber::RecordBadReplica, &scrubber_)),
       seal_confirmer_(context_, checker_),
       reconciler_(context_, rollback_detector_, checker_),
       finding_collector_(context_, checker_),
-      release_checker_(context_,
-                       std::bind_front(&RedundancyTracker::RequestVerification, &tracker_)),
-      deleter_(context_, release_checker_),
+      deletion_checker_(context_,
+                        std::bind_front(&RedundancyTracker::RequestVerification, &tracker_)),
+      deleter_(context_, deletion_checker_),
       placement_(context_.GetCatalog(), {.scatter_width = environment.settings.scatter_width},
                  environment.runtime.GetRandom()),
       budget_(context_.GetCatalog(),
@@ -53,7 +53,7 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
                {.on_chunk_changed = std::bind_front(&SealConfirmer::ExamineChunk, &seal_confirmer_),
                 .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
                 .on_chunk_verified =
-                    std::bind_front(&ReleaseChecker::NoteVerification, &release_checker_)}),
+                    std::bind_front(&DeletionChecker::RecordVerification, &deletion_checker_)}),
       dispatcher_(context_, {monitor_, tracker_, checker_, scheduler_, budget_}),
       rebalancer_(context_, placement_, repair_queue_, tracker_) {
   context_.Spawn(Run());

@@ -24,7 +24,7 @@ class LeaderTerm final : public ClusterObserver {
 
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
-  ReleaseChecker& GetReleaseChecker() { return release_checker_; }
+  DeletionChecker& GetDeletionChecker() { return deletion_checker_; }
   const RedundancyTracker& GetTracker() const { return tracker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
@@ -39,11 +39,11 @@ class LeaderTerm final : public ClusterObserver {
   void FillStatus(const proto::GetClusterStatusRequest& request,
                   proto::ClusterStatus& status) const;
 
-  void OnChunkChanged(ChunkId chunk_id) override { tracker_.NoteChunkChange(chunk_id); }
+  void OnChunkChanged(ChunkId chunk_id) override { tracker_.RecordChunkChange(chunk_id); }
   void OnServerChanged(ServerIndex server_index) override {
-    monitor_.NoteServerChange(server_index);
+    monitor_.RecordServerChange(server_index);
   }
-  void OnDeletionScheduled(DiskIndex disk_index) override { deleter_.NoteDeletion(disk_index); }
+  void OnDeletionScheduled(DiskIndex disk_index) override { deleter_.RecordDeletion(disk_index); }
 
  private:
   void FillRedundancyStatus(proto::ClusterStatus& status) const;
@@ -59,7 +59,7 @@ class LeaderTerm final : public ClusterObserver {
   SealConfirmer seal_confirmer_;
   InventoryReconciler reconciler_;
   FindingCollector finding_collector_;
-  ReleaseChecker release_checker_;
+  DeletionChecker deletion_checker_;
   ReplicaDeleter deleter_;
   PlacementPolicy placement_;
   BandwidthBudget budget_;

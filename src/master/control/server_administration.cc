@@ -90,7 +90,7 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
 // Adds to `response` the replicas of `disk` that the chunk table does not list, but that may be
 // needed. A disk whose content is unknown counts as one.
 Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyTracker& tracker,
-                                       ReleaseChecker& release_checker, DiskIndex disk,
+                                       DeletionChecker& deletion_checker, DiskIndex disk,
                                        proto::DrainResponse& response) {
   const auto add_replica = [&](const auto& describe_cause) {
     response.set_remaining_replicas(response.remaining_replicas() + 1);
@@ -111,7 +111,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
                              servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
     });
   } else if (is_listable) {
-    const auto chunk_id = co_await release_checker.FindReplicaOfOtherBackup(disk);
+    const auto chunk_id = co_await deletion_checker.FindReplicaOfOtherBackup(disk);
     if (!chunk_id.ok()) {
       add_replica([&] {
         return absl::StrCat(
@@ -154,9 +154,9 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
       if (context.GetChunks().FindChunk(entry->first) != nullptr) {
-        if (!release_checker.CheckReleasable(disk, entry->first, entry->second))
+        if (!deletion_checker.CheckReleasable(disk, entry->first, entry->second))
           kept_chunk_ids.push_back(entry->first);
-      } else if (release_checker.MayMasterLackCompaction(entry->first, entry->second)) {
+      } else if (deletion_checker.MayMasterLackCompaction(entry->first, entry->second)) {
         add_replica([&] {
           return absl::StrFormat(
               "a master that is behind may need the replica of chunk %016x; start or replace the "
@@ -170,7 +170,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     if (!co_await context.EndStep()) co_return context.CheckActive();
   }
   // After a failure, the replicas count as present.
-  (co_await release_checker.DropAbsentReplicas(disk, kept_chunk_ids)).IgnoreError();
+  (co_await deletion_checker.DropAbsentReplicas(disk, kept_chunk_ids)).IgnoreError();
   for (const ChunkId chunk_id : kept_chunk_ids) {
     if (!context.GetState().GetPendingDeletions(disk).contains(chunk_id)) continue;
     add_replica([&] {
@@ -187,7 +187,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
                                                        const RedundancyTracker& tracker,
-                                                       ReleaseChecker& release_checker,
+                                                       DeletionChecker& deletion_checker,
                                                        proto::DrainRequest request) {
   CO_ASSIGN_OR_RETURN(const absl::btree_set<DiskIndex> disks,
                       ResolveDisks(context.GetServers(), request.target()));
@@ -238,13 +238,13 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
   if (!is_draining || response.remaining_replicas() > 0) co_return response;
   for (const DiskIndex disk : disks) {
     CO_RETURN_IF_ERROR(
-        co_await AddUnlistedReplicas(context, tracker, release_checker, disk, response));
+        co_await AddUnlistedReplicas(context, tracker, deletion_checker, disk, response));
   }
   co_return response;
 }
 
 Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyTracker& tracker,
-                                       ReleaseChecker& release_checker,
+                                       DeletionChecker& deletion_checker,
                                        proto::RemoveServer request) {
   // The log refuses an unknown server, and one with listed replicas.
   if (const std::optional<ServerIndex> server = context.GetServers().FindServer(request.name())) {
@@ -254,7 +254,7 @@ Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyT
       proto::DrainResponse unlisted;
       for (const DiskIndex disk : disks) {
         CO_RETURN_IF_ERROR(
-            co_await AddUnlistedReplicas(context, tracker, release_checker, disk, unlisted));
+            co_await AddUnlistedReplicas(context, tracker, deletion_checker, disk, unlisted));
       }
       if (unlisted.remaining_replicas() == 0) break;
       if (context.GetTime() >= deadline) {

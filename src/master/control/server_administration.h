@@ -1,6 +1,6 @@
 #pragma once
 
-#include "master/control/inventory/release_checker.h"
+#include "master/control/inventory/deletion_checker.h"
 #include "master/control/liveness/server_monitor.h"
 #include "master/control/repair/redundancy_tracker.h"
 #include "proto/administration.pb.h"
@@ -13,10 +13,10 @@ namespace rackfs {
 Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
                                                        const ServerMonitor& monitor,
                                                        const RedundancyTracker& tracker,
-                                                       ReleaseChecker& release_checker,
+                                                       DeletionChecker& deletion_checker,
                                                        proto::DrainRequest request);
 Task<absl::Status> RemoveDrainedServer(LeaderContext& context, const RedundancyTracker& tracker,
-                                       ReleaseChecker& release_checker,
+                                       DeletionChecker& deletion_checker,
                                        proto::RemoveServer request);
 Task<absl::Status> SetTargetMaintenance(LeaderContext& context,
                                         proto::AdministrationRequest::Maintenance request);

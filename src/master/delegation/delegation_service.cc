@@ -8,7 +8,7 @@
 
 #include "common/check.h"
 #include "common/error_proto.h"
-#include "metadata/directory_history.h"
+#include "metadata/changes/directory_history.h"
 #include "protocol/delegation_limits.h"
 #include "protocol/master_methods.h"
 #include "protocol/request_batch.h"
@@ -486,18 +486,18 @@ Task<> DelegationService::WaitForConflicts(std::span<const DelegationTable::Conf
   const TimePoint start_time = runtime_.GetTime();
   ObserveLeadership();
   // Every renewal from now on carries the recall.
-  const TimePoint lapse_time = runtime_.GetTime() + kDelegationLifetime;
+  const TimePoint expiry_time = runtime_.GetTime() + kDelegationLifetime;
   // A master that has lost its leadership may not have observed the start of it.
-  const TimePoint grace_end_time = leadership_ ? grace_end_time_ : lapse_time;
+  const TimePoint grace_end_time = leadership_ ? grace_end_time_ : expiry_time;
   if (!conflicts.empty() || runtime_.GetTime() < grace_end_time) permit.reset();
   for (const auto& conflict : conflicts) {
     while (runtime_.GetTime() < table_.GetConflictEnd(conflict)) {
-      if (runtime_.GetTime() >= lapse_time) {
-        table_.MarkLapsed(conflict);
+      if (runtime_.GetTime() >= expiry_time) {
+        table_.MarkExpired(conflict);
         break;
       }
       co_await WaitForHolder(conflict.holder,
-                             std::min(lapse_time, table_.GetConflictEnd(conflict)));
+                             std::min(expiry_time, table_.GetConflictEnd(conflict)));
     }
   }
   if (runtime_.GetTime() < grace_end_time) co_await runtime_.SleepUntil(grace_end_time);

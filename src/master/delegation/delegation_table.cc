@@ -46,7 +46,7 @@ absl::Status DelegationTable::ConfirmVersion(HolderKey key, uint64_t delegation_
   }
   Delegation& delegation = holder.delegations[delegation_id];
   delegation.confirmed_version = std::max(delegation.confirmed_version, version);
-  delegation.is_lapsed = false;
+  delegation.is_expired = false;
   if (grants_read_right) delegation.read_right = ReadRight::kGranted;
   return absl::OkStatus();
 }
@@ -148,12 +148,12 @@ TimePoint DelegationTable::GetConflictEnd(const Conflict& conflict) const {
   if (!HasDelegation(conflict.holder, conflict.delegation_id)) return TimePoint::min();
   const Holder& holder = holders_.at(conflict.holder);
   const Delegation& delegation = holder.delegations.at(conflict.delegation_id);
-  const bool has_ended = delegation.is_lapsed || !delegation.HasConflict(conflict.version);
+  const bool has_ended = delegation.is_expired || !delegation.HasConflict(conflict.version);
   return has_ended ? TimePoint::min() : holder.expiry_time;
 }
 
-void DelegationTable::MarkLapsed(const Conflict& conflict) {
-  holders_.at(conflict.holder).delegations.at(conflict.delegation_id).is_lapsed = true;
+void DelegationTable::MarkExpired(const Conflict& conflict) {
+  holders_.at(conflict.holder).delegations.at(conflict.delegation_id).is_expired = true;
 }
 
 bool DelegationTable::RemoveExpired(TimePoint now, size_t max_count) {

@@ -99,7 +99,7 @@ class DelegationTable {
 
   // Records that a recall has been unconfirmed for a whole lifetime. Commits do not wait for the
   // delegation until its next confirmation.
-  void MarkLapsed(const Conflict& conflict);
+  void MarkExpired(const Conflict& conflict);
 
   // Removes up to `max_count` delegations and records of expired holders. Returns true if more
   // remain.
@@ -119,7 +119,7 @@ class DelegationTable {
     uint64_t confirmed_version = 0;
     // Its key in Holder::recalls, if it is there.
     uint64_t recall_sequence = 0;
-    bool is_lapsed = false;
+    bool is_expired = false;
     ReadRight read_right = ReadRight::kNone;
   };
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "paxos/consensus_core.h"
+#include "paxos/core/consensus_core.h"
 
 namespace rackfs::paxos {
 

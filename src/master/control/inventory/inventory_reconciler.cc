@@ -177,8 +177,8 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
   if (!replica && record != nullptr && length > record->length &&
       !state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) &&
       state.GetServers().GetDisk(disk).is_reconciled &&
-      HasOrdinaryReplicas(state.GetChunks().GetReplicas(chunk_id),
-                          context_.GetCatalog().GetDisks())) {
+      IsFullyReplicated(state.GetChunks().GetReplicas(chunk_id),
+                        context_.GetCatalog().GetDisks())) {
     return;
   }
   if (replica == ReplicaState::kGood && !has_committed_length) {

@@ -93,7 +93,7 @@ Task<absl::Status> ReplicaChecker::MarkReplicas(DiskIndex disk, OutcomesByChunk 
   co_return absl::OkStatus();
 }
 
-void ReplicaChecker::NoteRepair(DiskIndex disk, ChunkId chunk_id) {
+void ReplicaChecker::RecordRepair(DiskIndex disk, ChunkId chunk_id) {
   const auto [first, last] = repairs_by_request_.equal_range(disk);
   for (auto entry = first; entry != last; ++entry) entry->second.push_back(chunk_id);
 }

@@ -43,7 +43,7 @@ class ReplicaChecker {
   Task<absl::Status> MarkReplicas(DiskIndex disk, OutcomesByChunk outcomes);
 
   // Makes the running requests disregard their results for a replica that has just been rewritten.
-  void NoteRepair(DiskIndex disk, ChunkId chunk_id);
+  void RecordRepair(DiskIndex disk, ChunkId chunk_id);
 
  private:
   template <typename Request>

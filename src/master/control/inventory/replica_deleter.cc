@@ -19,9 +19,9 @@ constexpr Duration kFirstBatchDelay = 2s;
 
 }  // namespace
 
-ReplicaDeleter::ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker)
+ReplicaDeleter::ReplicaDeleter(LeaderContext& context, DeletionChecker& deletion_checker)
     : context_(context),
-      release_checker_(release_checker),
+      deletion_checker_(deletion_checker),
       queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return DeleteBatch(disk); }) {
   for (DiskIndex disk = 0; disk < context_.GetServers().GetDiskCount(); ++disk) {
     if (!context_.GetState().GetPendingDeletions(disk).empty()) {
@@ -30,7 +30,7 @@ ReplicaDeleter::ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_c
   }
 }
 
-void ReplicaDeleter::NoteDeletion(DiskIndex disk) {
+void ReplicaDeleter::RecordDeletion(DiskIndex disk) {
   queue_.Schedule(disk, context_.settings.deletion_delay + GetPollInterval());
 }
 
@@ -59,13 +59,14 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
       if (reply.outcomes(index) != proto::REPLICA_OUTCOME_OK) continue;
       const ChunkId chunk_id = request.deletions(index).chunk_id();
       completion.add_chunk_ids(chunk_id);
-      release_checker_.ForgetReplica(disk, chunk_id);
+      deletion_checker_.ForgetReplica(disk, chunk_id);
     }
   }
   if (!completion.chunk_ids().empty()) {
     CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
   }
-  CO_RETURN_IF_ERROR(co_await release_checker_.DropAbsentReplicas(disk, std::move(kept_chunk_ids)));
+  CO_RETURN_IF_ERROR(
+      co_await deletion_checker_.DropAbsentReplicas(disk, std::move(kept_chunk_ids)));
   queue_.Schedule(
       disk, cursors_.contains(disk) ? kBatchInterval : std::max(GetPollInterval(), kBatchInterval));
   co_return absl::OkStatus();
@@ -81,7 +82,7 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
                                   static_cast<size_t>(request.deletions_size()) < max_count;
        ++entry, ++examined_count) {
     if (entry->second.log_index > context_.deletion_delay_tracker.GetDueIndex()) continue;
-    if (!release_checker_.CheckReleasable(disk, entry->first, entry->second)) {
+    if (!deletion_checker_.CheckReleasable(disk, entry->first, entry->second)) {
       if (entry->second.length == 0) kept_chunk_ids.push_back(entry->first);
       continue;
     }

@@ -5,7 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "master/control/inventory/release_checker.h"
+#include "master/control/inventory/deletion_checker.h"
 #include "master/control/work_queue.h"
 #include "proto/chunkserver.pb.h"
 
@@ -14,10 +14,10 @@ namespace rackfs {
 // Executes the pending deletions of the log once the DeletionDelayTracker finds them due.
 class ReplicaDeleter {
  public:
-  ReplicaDeleter(LeaderContext& context, ReleaseChecker& release_checker);
+  ReplicaDeleter(LeaderContext& context, DeletionChecker& deletion_checker);
 
   // Does not access the cluster state.
-  void NoteDeletion(DiskIndex disk);
+  void RecordDeletion(DiskIndex disk);
 
  private:
   Task<absl::Status> DeleteBatch(DiskIndex disk);
@@ -30,7 +30,7 @@ class ReplicaDeleter {
   Duration GetPollInterval() const { return context_.deletion_delay_tracker.GetPollInterval(); }
 
   LeaderContext& context_;
-  ReleaseChecker& release_checker_;
+  DeletionChecker& deletion_checker_;
   absl::btree_map<DiskIndex, ChunkId> cursors_;
   WorkQueue<DiskIndex> queue_;
 };

@@ -68,7 +68,7 @@ void Scrubber::AddDisk(DiskIndex disk) {
   }
 }
 
-void Scrubber::NoteBadReplica(DiskIndex disk, ChunkId chunk_id) {
+void Scrubber::RecordBadReplica(DiskIndex disk, ChunkId chunk_id) {
   static auto& counter =
       GetCounter("rackfs_master_bad_replicas_total", "Replicas that were found damaged or missing");
   counter.Increment();
@@ -132,7 +132,7 @@ Task<> Scrubber::VerifyUrgentReplicas(DiskIndex disk) {
     }
     if (!(co_await VerifyUrgentReplica(disk, chunk_id)).ok()) {
       // The replica stays unverified, but must not stop the pass.
-      NoteUnverifiedReplica(disk, chunk_id);
+      RecordUnverifiedReplica(disk, chunk_id);
       break;
     }
   }
@@ -179,12 +179,12 @@ Task<absl::Status> Scrubber::VerifyBatch(DiskIndex disk, std::vector<ChunkId> ch
     if (disks_[disk].urgent_chunk_ids.size() >= kMaxUrgentCount) {
       co_return absl::UnavailableError("the disk cannot verify its replicas");
     }
-    NoteUnverifiedReplica(disk, chunk_id);
+    RecordUnverifiedReplica(disk, chunk_id);
   }
   co_return absl::OkStatus();
 }
 
-void Scrubber::NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id) {
+void Scrubber::RecordUnverifiedReplica(DiskIndex disk, ChunkId chunk_id) {
   const UnverifiedReplica first = {
       .verification_unix_ms = disks_[disk].history.GetVerificationUnixMs(GetChunkSlot(chunk_id))};
   disks_[disk].unverified_replicas.try_emplace(chunk_id, first);

@@ -28,7 +28,7 @@ class Scrubber {
   void AddDisk(DiskIndex disk);
 
   // Verifies the other replicas of the chunk, and then all of `disk`, ahead of schedule.
-  void NoteBadReplica(DiskIndex disk, ChunkId chunk_id);
+  void RecordBadReplica(DiskIndex disk, ChunkId chunk_id);
 
   // Returns an upper bound on the time for which a replica on an available disk has been neither
   // written nor verified.
@@ -78,7 +78,7 @@ class Scrubber {
   Task<absl::Status> VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> VerifyBatch(DiskIndex disk, std::vector<ChunkId> chunk_ids,
                                  int timeout_factor);
-  void NoteUnverifiedReplica(DiskIndex disk, ChunkId chunk_id);
+  void RecordUnverifiedReplica(DiskIndex disk, ChunkId chunk_id);
   Task<absl::Status> RecordProgress(DiskIndex disk, Batch batch);
   void ExtendYield(DiskIndex disk);
   void LoadProgress(DiskIndex disk);

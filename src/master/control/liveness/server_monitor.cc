@@ -73,7 +73,7 @@ ServerMonitor::ServerMonitor(LeaderContext& context, RollbackDetector& rollback_
   context_.Spawn(RefreshContinuously());
 }
 
-void ServerMonitor::NoteServerChange(ServerIndex server_index) {
+void ServerMonitor::RecordServerChange(ServerIndex server_index) {
   changed_servers_.insert(server_index);
   change_.NotifyOne();
 }

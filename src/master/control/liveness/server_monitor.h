@@ -31,7 +31,7 @@ class ServerMonitor {
   ServerMonitor(LeaderContext& context, RollbackDetector& rollback_detector, Callbacks callbacks);
 
   // Refreshes the server soon. Does not access the cluster state.
-  void NoteServerChange(ServerIndex server_index);
+  void RecordServerChange(ServerIndex server_index);
 
   // True once the catalog covers every disk that existed at the start of the term.
   bool IsReady() const { return is_ready_; }

@@ -250,7 +250,7 @@ class Assessor {
 
 }  // namespace
 
-bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks) {
+bool IsFullyReplicated(const ReplicaList& replicas, std::span<const DiskView> disks) {
   const auto get_rack = [&](const Replica& replica) { return disks[replica.disk_index].rack; };
   return replicas.size() == kReplicaCount &&
          std::ranges::all_of(replicas, [&](const Replica& replica) {
@@ -262,7 +262,7 @@ bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> 
 ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
                             const RepairHistory& history, std::optional<ReplicaMove> move,
                             const DiskList& unlisted_disks) {
-  if (!move && HasOrdinaryReplicas(replicas, disks)) return {};
+  if (!move && IsFullyReplicated(replicas, disks)) return {};
   return Assessor(replicas, disks, history, move, unlisted_disks).Assess();
 }
 

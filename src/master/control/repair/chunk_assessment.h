@@ -71,7 +71,7 @@ struct RepairRequest {
 struct RepairHistory {
   // Returns the part that outlasts a change of the chunk's disks, because the attempts themselves
   // make a slow disk suspect for a while.
-  RepairHistory GetLastingPart() const {
+  RepairHistory GetPersistentFields() const {
     return {.expiry_count = expiry_count,
             .expects_slow_sources = expects_slow_sources,
             .file_bytes = file_bytes};
@@ -127,7 +127,7 @@ struct ChunkAssessment {
 
 // `disks` is indexed by DiskIndex. Returns true for exactly three good replicas on disks in
 // service in three racks.
-bool HasOrdinaryReplicas(const ReplicaList& replicas, std::span<const DiskView> disks);
+bool IsFullyReplicated(const ReplicaList& replicas, std::span<const DiskView> disks);
 
 // `unlisted_disks` may hold further replicas, which are sources and never count.
 ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,

@@ -84,7 +84,7 @@ bool RedundancyTracker::HasUrgentWork() const {
          (!waiting_walks_.empty() && !waiting_walks_.begin()->first);
 }
 
-void RedundancyTracker::NoteChunkChange(ChunkId chunk_id) {
+void RedundancyTracker::RecordChunkChange(ChunkId chunk_id) {
   changed_chunk_ids_.push_back(chunk_id);
   change_.NotifyOne();
 }
@@ -120,7 +120,7 @@ void RedundancyTracker::BeginTask(ChunkId chunk_id) {
 void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
                                 const RepairTask& task) {
   busy_chunk_ids_.erase(busy_chunk_ids_.find(chunk_id));
-  NoteChunkChange(chunk_id);
+  RecordChunkChange(chunk_id);
   if (!outcome) return;
   if (outcome == proto::REPLICA_OUTCOME_OK && !task.destination) {
     verification_requests_.erase(chunk_id);
@@ -201,11 +201,11 @@ void RedundancyTracker::RecordFileBytes(ChunkId chunk_id, uint64_t file_bytes) {
 
 void RedundancyTracker::RequestMove(ChunkId chunk_id, ReplicaMove move) {
   moves_[chunk_id] = move;
-  NoteChunkChange(chunk_id);
+  RecordChunkChange(chunk_id);
 }
 
 void RedundancyTracker::RequestVerification(ChunkId chunk_id) {
-  if (verification_requests_.insert(chunk_id).second) NoteChunkChange(chunk_id);
+  if (verification_requests_.insert(chunk_id).second) RecordChunkChange(chunk_id);
 }
 
 std::optional<RepairPriority> RedundancyTracker::FindPriority(ChunkId chunk_id) const {
@@ -217,7 +217,7 @@ std::optional<RepairPriority> RedundancyTracker::FindPriority(ChunkId chunk_id) 
 bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
   const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   return !moves_.contains(chunk_id) && !busy_chunk_ids_.contains(chunk_id) &&
-         HasOrdinaryReplicas(replicas, assessed_disks_);
+         IsFullyReplicated(replicas, assessed_disks_);
 }
 
 void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
@@ -403,9 +403,9 @@ void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
     queue_.RemoveChunk(chunk_id);
     const auto backoff = backoffs_.find(chunk_id);
     if (backoff != backoffs_.end() && length > 0 &&
-        !HasOrdinaryReplicas(context_.GetChunks().GetReplicas(chunk_id), assessed_disks_)) {
+        !IsFullyReplicated(context_.GetChunks().GetReplicas(chunk_id), assessed_disks_)) {
       backoff_timers_.erase({backoff->second.end_time, chunk_id});
-      backoff->second = {.history = backoff->second.history.GetLastingPart(),
+      backoff->second = {.history = backoff->second.history.GetPersistentFields(),
                          .end_time = TimePoint::min()};
     } else {
       ForgetBackoff(chunk_id);
@@ -450,7 +450,7 @@ bool RedundancyTracker::ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex>
     return std::ranges::count(backoff.disks.readable_disks, disk) == 0;
   });
   backoff_timers_.erase({backoff.end_time, chunk_id});
-  backoff = {.history = has_new_source ? backoff.history.GetLastingPart() : backoff.history,
+  backoff = {.history = has_new_source ? backoff.history.GetPersistentFields() : backoff.history,
              .end_time = TimePoint::min(),
              .disks = std::move(disks)};
   return has_new_source;

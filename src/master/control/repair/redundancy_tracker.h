@@ -23,7 +23,7 @@ namespace rackfs {
 class RedundancyTracker {
  public:
   struct Callbacks {
-    // Called for each chunk of NoteChunkChange(), outside the application of a command.
+    // Called for each chunk of RecordChunkChange(), outside the application of a command.
     std::function<void(ChunkId)> on_chunk_changed;
     std::function<void()> on_chunk_queued;
     // Three replicas of the chunk in three racks have been read, and are intact.
@@ -36,7 +36,7 @@ class RedundancyTracker {
   void Start();
 
   // Does not access the cluster state.
-  void NoteChunkChange(ChunkId chunk_id);
+  void RecordChunkChange(ChunkId chunk_id);
 
   // Schedules a walk of the disk if its state in the catalog has changed.
   void ExamineDisk(DiskIndex disk);

@@ -307,7 +307,7 @@ Task<> RepairDispatcher::FinishCopies(const RepairTask& task, LogIndex task_id,
   copies.Increment(finish.repaired_chunk_ids_size());
   failures.Increment(std::ssize(outcomes) - finish.repaired_chunk_ids_size());
   for (const ChunkId chunk_id : finish.repaired_chunk_ids()) {
-    dependencies_.checker.NoteRepair(*task.destination, chunk_id);
+    dependencies_.checker.RecordRepair(*task.destination, chunk_id);
   }
   EndTask(task, outcomes);
 }

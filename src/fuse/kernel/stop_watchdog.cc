@@ -1,0 +1,278 @@
+#include "fuse/kernel/stop_watchdog.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "common/constants.h"
+#include "fuse/kernel/kernel_messages.h"
+#include "runtime/linux/system_call.h"
+
+namespace rackfs {
+
+struct StopWatchdog::SharedNode {
+  std::atomic<uint64_t> node_id;
+  std::atomic<uint64_t> extended_size;
+  // Set before and after the watchdog raises the size, and cleared by the mount.
+  std::atomic<uint64_t> raised_size;
+  // The request of the lseek() that is being answered, or zero, and the time of the last reply.
+  std::atomic<uint64_t> seek_request_id;
+  struct stat seek_attributes;
+  std::atomic<TimePoint> seek_time;
+};
+
+struct StopWatchdog::SharedState {
+  std::span<SharedNode> GetUsedNodes() { return std::span(nodes).first(used_count); }
+
+  // Odd while the watchdog extends sizes.
+  std::atomic<uint64_t> activity_count;
+  // The value that the mount has last read.
+  std::atomic<uint64_t> observed_activity_count;
+  std::atomic<size_t> used_count;
+  // Several times the delegations of a team. Pages that are never used take no memory.
+  std::array<SharedNode, size_t{1} << 20> nodes;
+  // The kernel needs room for the largest write.
+  std::array<char, 2 * kMiB> request;
+};
+
+namespace {
+
+// A mount can stop just before it would notice the expiry of a delegation, which is 600 ms before
+// the leader acknowledges a write without it.
+constexpr int kPollPeriodMs = 100;
+constexpr int kStoppedPollCount = 3;
+
+// Everything below runs in the child of a process with threads, and so must not allocate.
+
+struct WatchdogDescriptors {
+  int device = -1;
+  int device_clone = -1;
+  int mount_status = -1;
+  int lifetime = -1;
+};
+
+bool IsStopped(int status_descriptor) {
+  std::array<char, 128> buffer{};
+  const ssize_t size = pread(status_descriptor, buffer.data(), buffer.size(), 0);
+  const std::string_view text(buffer.data(), std::max<ssize_t>(size, 0));
+  // The state follows the name, which can contain any character.
+  const std::string_view rest = text.substr(std::min(text.rfind(')'), text.size()));
+  return rest.starts_with(") T") || rest.starts_with(") t");
+}
+
+// The mount can resume at any moment. The kernel refuses the second reply to a request.
+void CompleteSeeks(StopWatchdog::SharedState& state, int device) {
+  for (auto& node : state.GetUsedNodes()) {
+    uint64_t request_id = node.seek_request_id;
+    if (request_id == 0) continue;
+    SendAttributeReply(device, request_id, node.seek_attributes);
+    node.seek_time = TimePoint::clock::now();
+    node.seek_request_id.compare_exchange_strong(request_id, 0);
+  }
+}
+
+// Returns false if an lseek() has prevented an extension.
+bool ExtendSizes(StopWatchdog::SharedState& state, int device) {
+  bool is_complete = true;
+  ++state.activity_count;
+  for (auto& node : state.GetUsedNodes()) {
+    const uint64_t size = node.extended_size;
+    if (size == 0) continue;
+    if (node.seek_request_id != 0 ||
+        TimePoint::clock::now() < node.seek_time.load() + kSeekCompletionDelay) {
+      is_complete = false;
+      continue;
+    }
+    node.raised_size = size;
+    RaiseKernelSize(device, node.node_id, size);
+    node.raised_size = size;
+  }
+  ++state.activity_count;
+  return is_complete;
+}
+
+// This can wait for the mount, so it gets a process of its own.
+pid_t StartDroppingPages(StopWatchdog::SharedState& state, const WatchdogDescriptors& descriptors) {
+  const pid_t process_id = fork();
+  if (process_id != 0) return process_id;
+  close(descriptors.device);
+  for (const auto& node : state.GetUsedNodes()) {
+    if (node.node_id != 0) InvalidatePages(descriptors.device_clone, node.node_id);
+  }
+  _exit(0);
+}
+
+bool IsRunning(pid_t process_id) {
+  return process_id > 0 && waitpid(process_id, nullptr, WNOHANG) == 0;
+}
+
+void FailNextRequest(StopWatchdog::SharedState& state, int device) {
+  if (read(device, state.request.data(), state.request.size()) <= 0) {
+    poll(nullptr, 0, /*timeout=*/1);
+    return;
+  }
+  const auto* header = reinterpret_cast<const fuse_in_header*>(state.request.data());
+  SendErrorReply(device, header->unique, ENOTCONN);
+}
+
+void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
+  std::array kept = {descriptors.device, descriptors.device_clone, descriptors.mount_status,
+                     descriptors.lifetime};
+  std::ranges::sort(kept);
+  int first = 0;
+  for (const int descriptor : kept) {
+    if (first < descriptor) close_range(first, descriptor - 1, 0);
+    first = descriptor + 1;
+  }
+  close_range(first, ~0U, 0);
+}
+
+[[noreturn]] void RunWatchdog(StopWatchdog::SharedState& state,
+                              const WatchdogDescriptors& descriptors) {
+  // Signals for the mount's process group or service must not reach this process.
+  setsid();
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  CloseOtherDescriptors(descriptors);
+  pid_t dropping_process_id = 0;
+  int64_t stopped_count = 0;
+  bool has_extended_sizes = false;
+  for (pollfd end = {.fd = descriptors.lifetime}; poll(&end, 1, kPollPeriodMs) <= 0;) {
+    if (!IsRunning(dropping_process_id)) dropping_process_id = 0;
+    // The mount can also run between two polls, and restore the sizes.
+    const bool is_stopped = IsStopped(descriptors.mount_status);
+    if (!is_stopped ||
+        (has_extended_sizes && state.observed_activity_count == state.activity_count)) {
+      stopped_count = 0;
+      has_extended_sizes = false;
+    }
+    if (!is_stopped || has_extended_sizes) continue;
+    CompleteSeeks(state, descriptors.device);
+    if (++stopped_count >= kStoppedPollCount) {
+      has_extended_sizes = ExtendSizes(state, descriptors.device);
+    }
+    // The first time precedes the extension, which would expose the zeros of a last page.
+    if (stopped_count >= kStoppedPollCount - 1 && dropping_process_id == 0) {
+      dropping_process_id = StartDroppingPages(state, descriptors);
+    }
+  }
+  // This ends the requests that the mount has received. The kernel ends the connection, and so the
+  // others, only after the clone is closed too.
+  close(descriptors.device);
+  while (IsRunning(dropping_process_id)) FailNextRequest(state, descriptors.device_clone);
+  _exit(0);
+}
+
+}  // namespace
+
+StopWatchdog::~StopWatchdog() {
+  Stop();
+  if (process_id_ > 0) waitpid(process_id_, nullptr, 0);
+  if (state_ != nullptr) munmap(state_, sizeof(SharedState));
+}
+
+absl::Status StopWatchdog::Start(int device) {
+  const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!clone.IsValid() || ioctl(clone.GetValue(), FUSE_DEV_IOC_CLONE, &device) != 0) {
+    return absl::ErrnoToStatus(errno, "clone the FUSE device");
+  }
+  // Unlike that of the process, the file of one thread does not visit the others.
+  const FileDescriptor mount_status(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+  if (!mount_status.IsValid()) return absl::ErrnoToStatus(errno, "open /proc/thread-self/stat");
+  void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) return absl::ErrnoToStatus(errno, "map the watchdog's memory");
+  state_ = static_cast<SharedState*>(memory);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "create a pipe");
+  const FileDescriptor read_end(ends[0]);
+  lifetime_descriptor_ = ends[1];
+  process_id_ = fork();
+  if (process_id_ == 0) {
+    RunWatchdog(*state_, {device, clone.GetValue(), mount_status.GetValue(), read_end.GetValue()});
+  }
+  return process_id_ > 0 ? absl::OkStatus() : absl::ErrnoToStatus(errno, "start the watchdog");
+}
+
+void StopWatchdog::Stop() {
+  if (lifetime_descriptor_ >= 0) close(std::exchange(lifetime_descriptor_, -1));
+}
+
+void StopWatchdog::SetNode(uint64_t node_id, uint64_t extended_size) {
+  if (state_ == nullptr) return;
+  const MutexLock lock(mutex_);
+  auto entry = indexes_by_node_.find(node_id);
+  if (entry == indexes_by_node_.end()) {
+    if (free_indexes_.empty()) {
+      if (state_->used_count == state_->nodes.size()) return;
+      free_indexes_.push_back(state_->used_count++);
+    }
+    entry = indexes_by_node_.emplace(node_id, free_indexes_.back()).first;
+    free_indexes_.pop_back();
+  }
+  state_->nodes[entry->second].node_id = node_id;
+  state_->nodes[entry->second].extended_size = extended_size;
+}
+
+void StopWatchdog::RemoveNode(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = indexes_by_node_.extract(node_id);
+  if (entry.empty()) return;
+  state_->nodes[entry.mapped()].extended_size = 0;
+  state_->nodes[entry.mapped()].node_id = 0;
+  state_->nodes[entry.mapped()].raised_size = 0;
+  free_indexes_.push_back(entry.mapped());
+}
+
+bool StopWatchdog::BeginSeek(uint64_t node_id, uint64_t request_id, const struct stat& attributes) {
+  SharedNode* const node = FindNode(node_id);
+  if (node == nullptr) return true;
+  node->seek_attributes = attributes;
+  // Either the watchdog sees this, or its activity is seen below.
+  node->seek_request_id = request_id;
+  const uint64_t count = state_->activity_count;
+  if (count % 2 == 0 && count == state_->observed_activity_count) return true;
+  node->seek_request_id = 0;
+  return false;
+}
+
+void StopWatchdog::EndSeek(uint64_t node_id) {
+  SharedNode* const node = FindNode(node_id);
+  if (node == nullptr) return;
+  node->seek_time = TimePoint::clock::now();
+  node->seek_request_id = 0;
+}
+
+bool StopWatchdog::TakeActivity() {
+  if (state_ == nullptr) return false;
+  const uint64_t count = state_->activity_count;
+  return state_->observed_activity_count.exchange(count) != count || count % 2 != 0;
+}
+
+std::optional<uint64_t> StopWatchdog::TakeExtension(uint64_t node_id) {
+  SharedNode* const node = FindNode(node_id);
+  const uint64_t size = node == nullptr ? 0 : node->raised_size.exchange(0);
+  return size == 0 ? std::nullopt : std::optional(size);
+}
+
+StopWatchdog::SharedNode* StopWatchdog::FindNode(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = indexes_by_node_.find(node_id);
+  return entry == indexes_by_node_.end() ? nullptr : &state_->nodes[entry->second];
+}
+
+}  // namespace rackfs

@@ -1,0 +1,125 @@
+#include "master/control/inventory/deletion_checker.h"
+
+#include <algorithm>
+
+#include "master/control/repair/chunk_assessment.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint32_t kPageSize = 1024;
+
+}  // namespace
+
+bool DeletionChecker::MayMasterLackCompaction(ChunkId chunk_id,
+                                              const PendingDeletion& deletion) const {
+  const ClusterState& state = context_.GetState();
+  if (state.HasFeatureLevel(kFeatureLevel3) || !state.MayBeCompactionSource(chunk_id)) return false;
+  const LogIndex log_index = std::min(state.GetCompactionLogIndex(), deletion.log_index);
+  return std::ranges::any_of(
+      context_.master.GetLog().GetMemberStatuses(),
+      [&](const MemberStatus& member) { return member.durable_log_index < log_index; });
+}
+
+bool DeletionChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
+                                      const PendingDeletion& deletion) {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
+    if (MayMasterLackCompaction(chunk_id, deletion)) return false;
+    if (context_.GetUnchosenCommits().MayReferenceReplica(chunk_id, deletion)) return false;
+    // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
+    const ClusterState& state = context_.GetState();
+    return state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
+           !context_.master.MayRestoreOtherBackup();
+  }
+  if (IsChunkAtRisk(chunk_id)) return false;
+
+  // Only a trim, which has verified three replicas, records a length. That verification can be
+  // arbitrarily old if the server has been absent since.
+  const LogIndex registration_index =
+      context_.GetServers().GetServerOfDisk(disk).registration_log_index;
+  if (deletion.length != 0 && deletion.log_index > registration_index) return true;
+  const auto verification = verification_indexes_.find({disk, chunk_id});
+  if (verification != verification_indexes_.end() &&
+      verification->second >= std::max(deletion.log_index, registration_index)) {
+    return true;
+  }
+  request_verification_(chunk_id);
+  return false;
+}
+
+Task<absl::Status> DeletionChecker::DropAbsentReplicas(DiskIndex disk,
+                                                       std::vector<ChunkId> chunk_ids) {
+  if (chunk_ids.empty() || !context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
+  proto::ClusterCommand command;
+  proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
+  completion.set_disk_id(context_.GetDiskId(disk));
+  completion.set_through_log_index(context_.master.GetLog().GetAppliedIndex());
+  for (auto chunk_id = chunk_ids.begin(); chunk_id != chunk_ids.end();) {
+    proto::ListReplicasRequest request;
+    request.set_disk_id(completion.disk_id());
+    request.set_start_after_chunk_id(*chunk_id - 1);
+    request.set_limit(kPageSize);
+    CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
+                        co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
+    if (page.has_more() && (page.chunk_ids().empty() || *page.chunk_ids().rbegin() < *chunk_id)) {
+      co_return absl::AbortedError("the listing is malformed");
+    }
+    const ChunkId last_chunk_id = page.has_more() ? *page.chunk_ids().rbegin() : UINT64_MAX;
+    for (; chunk_id != chunk_ids.end() && *chunk_id <= last_chunk_id; ++chunk_id) {
+      if (!std::ranges::binary_search(page.chunk_ids(), *chunk_id) &&
+          std::ranges::count(page.interrupted_chunk_ids(), *chunk_id) == 0) {
+        completion.add_chunk_ids(*chunk_id);
+      }
+    }
+  }
+  if (completion.chunk_ids().empty()) co_return absl::OkStatus();
+  for (const ChunkId chunk_id : completion.chunk_ids()) ForgetReplica(disk, chunk_id);
+  co_return (co_await context_.Propose(std::move(command))).status();
+}
+
+Task<absl::StatusOr<std::optional<ChunkId>>> DeletionChecker::FindReplicaOfOtherBackup(
+    DiskIndex disk) {
+  if (!context_.master.MayRestoreOtherBackup()) co_return std::nullopt;
+  proto::ListReplicasRequest request;
+  request.set_disk_id(context_.GetDiskId(disk));
+  request.set_limit(kPageSize);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
+                        co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
+    if (page.chunk_ids_size() != page.lengths_size() ||
+        (page.has_more() && page.chunk_ids().empty())) {
+      co_return absl::AbortedError("the listing is malformed");
+    }
+    for (int index = 0; index < page.chunk_ids_size(); ++index) {
+      const ChunkId chunk_id = page.chunk_ids(index);
+      if (context_.GetChunks().WasIssued(chunk_id, context_.GetState().GetEpoch())) continue;
+      const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+      // An open replica is listed with length zero, whatever it holds.
+      const uint32_t length = page.lengths(index);
+      if (record == nullptr || length == 0 || length > record->length) co_return chunk_id;
+    }
+    if (!page.has_more()) co_return std::nullopt;
+    request.set_start_after_chunk_id(*page.chunk_ids().rbegin());
+  }
+}
+
+void DeletionChecker::RecordVerification(ChunkId chunk_id) {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return;
+  for (const DiskIndex disk : context_.GetState().FindUnlistedReplicas(chunk_id)) {
+    verification_indexes_[{disk, chunk_id}] = context_.master.GetLog().GetAppliedIndex();
+  }
+}
+
+void DeletionChecker::ForgetReplica(DiskIndex disk, ChunkId chunk_id) {
+  verification_indexes_.erase({disk, chunk_id});
+}
+
+bool DeletionChecker::IsChunkAtRisk(ChunkId chunk_id) const {
+  // The catalog can lack a disk until the monitor has refreshed its server.
+  if (context_.GetCatalog().GetDiskCount() < context_.GetServers().GetDiskCount()) return true;
+  return AssessChunk(context_.GetChunks().GetReplicas(chunk_id), context_.GetCatalog().GetDisks())
+             .redundancy > Redundancy::kSurplus;
+}
+
+}  // namespace rackfs

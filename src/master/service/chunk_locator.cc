@@ -1,0 +1,190 @@
+#include "master/service/chunk_locator.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "common/check.h"
+#include "master/control/placement/file_capacity.h"
+#include "protocol/signed_message.h"
+
+namespace rackfs {
+namespace {
+
+// Readers try a replica last after this silence. A wrong guess costs nothing but locality.
+constexpr Duration kReadAvoidanceSilence = 2s;
+
+constexpr Duration kCapacityCacheLifetime = 1s;
+// Bounds the work of GetVerificationTimeMs().
+constexpr size_t kMaxVerifiedExtentCount = 8192;
+constexpr std::string_view kGoodState = "good";
+
+}  // namespace
+
+void ChunkLocator::AddLimits(proto::AllocateChunks& request) const {
+  request.set_chunk_bytes(settings_.chunk_bytes);
+  request.set_overhead_allowance_bytes(settings_.overhead_allowance_bytes);
+}
+
+void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
+  const ClusterState& cluster = state_.GetClusterState();
+  // A repeated request returns its stored result, whose chunk may have been sealed since.
+  const bool is_open = cluster.GetOpenChunks().contains(chunk.chunk_id());
+  proto::ChunkGrant grant;
+  for (proto::ReplicaLocation& location : *chunk.mutable_replicas()) {
+    const std::optional<DiskIndex> disk_index = GetServers().FindDisk(location.disk_id());
+    RACKFS_CHECK(disk_index);
+    FillLocation(*disk_index, location);
+    grant.add_boot_ids(is_open ? GetServers().GetServerOfDisk(*disk_index).boot_id : 0);
+  }
+  chunk.set_capacity(settings_.chunk_bytes);
+
+  grant.set_open_log_index(cluster.AddEpochToIndex(cluster.GetLogIndex()));
+  grant.set_chunk_id(chunk.chunk_id());
+  grant.set_operation(proto::ChunkGrant::OPERATION_WRITE);
+  grant.set_length(chunk.capacity());
+  *grant.mutable_replicas() = chunk.replicas();
+  chunk.set_write_token(SignGrant(std::move(grant)));
+}
+
+absl::Status ChunkLocator::CheckCanSignTokens() const {
+  if (liveness_.HasClusterTime()) return absl::OkStatus();
+  return absl::UnavailableError("the clocks of a majority of the masters are not known yet");
+}
+
+void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details) const {
+  const ChunkId chunk_id = extent.extent().chunk_id();
+  if (chunk_id == 0) return;
+  proto::ChunkGrant grant;
+  for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
+    proto::ReplicaLocation& location = *extent.add_replicas();
+    FillLocation(replica.disk_index, location);
+    const char* state = DescribeReplica(replica);
+    const bool is_disk_unhealthy =
+        state == kGoodState &&
+        liveness_.IsDiskUnhealthy(GetServers().GetDisk(replica.disk_index).server_index,
+                                  location.disk_id());
+    location.set_is_suspect(state != kGoodState || is_disk_unhealthy);
+    location.set_is_dead(!GetServers().IsDiskAvailable(replica.disk_index));
+    if (!IsClusterSpecific(chunk_id) && replica.state == ReplicaState::kGood &&
+        !location.is_dead() &&
+        !IsServerSilent(GetServers().GetDisk(replica.disk_index).server_index)) {
+      grant.add_good_disk_ids(location.disk_id());
+    }
+    if (!include_details) continue;
+    location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
+    location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
+    location.set_state(state);
+    location.set_is_disk_unhealthy(is_disk_unhealthy);
+    // The lost history may have deleted any replica. The client then asks the chunkserver.
+    if (log_.IsRollbackPending()) location.set_is_suspect(true);
+  }
+
+  grant.set_chunk_id(chunk_id);
+  grant.set_operation(proto::ChunkGrant::OPERATION_READ);
+  grant.set_offset(extent.extent().chunk_offset());
+  grant.set_length(extent.extent().length());
+  if (extent.extent().has_crc32c()) grant.set_range_crc32c(extent.extent().crc32c());
+  const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(chunk_id);
+  grant.mutable_committed_chunk()->set_length(chunk.length);
+  grant.mutable_committed_chunk()->set_crc32c(chunk.crc32c);
+  extent.set_read_token(SignGrant(std::move(grant)));
+}
+
+int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {
+  // A frozen cluster compares no inventory, so the replicas in its state may be gone.
+  if (!state_.GetClusterState().CheckNotFrozen().ok()) return 0;
+  int64_t time_ms = liveness_.GetClusterTimeMs();
+  size_t extent_count = 0;
+  state_.VisitExtents(file_id, 0, [&](uint64_t /*file_offset*/, const proto::Extent& extent) {
+    if (++extent_count > kMaxVerifiedExtentCount) return false;
+    if (extent.chunk_id() == 0) return true;
+    bool has_good_replica = false;
+    for (const Replica replica :
+         state_.GetClusterState().GetChunks().GetReplicas(extent.chunk_id())) {
+      // A replica on an unavailable disk is replaced, not scrubbed.
+      if (!GetServers().IsDiskAvailable(replica.disk_index)) continue;
+      has_good_replica |= replica.state == ReplicaState::kGood;
+      const ScrubProgress& scrub = GetServers().GetDisk(replica.disk_index).scrub;
+      time_ms = std::min(time_ms, extent.chunk_id() <= scrub.cursor_chunk_id
+                                      ? scrub.pass_start_unix_ms
+                                      : scrub.previous_pass_start_unix_ms);
+      for (const auto& unverified : scrub.history.unverified_replicas()) {
+        if (unverified.chunk_id() != extent.chunk_id()) continue;
+        time_ms = std::min(time_ms, unverified.verification_unix_ms());
+      }
+    }
+    if (!has_good_replica) time_ms = 0;
+    return true;
+  });
+  if (extent_count <= kMaxVerifiedExtentCount) return time_ms;
+  // The remaining extents can be on any disk.
+  for (DiskIndex disk = 0; disk < GetServers().GetDiskCount(); ++disk) {
+    if (!GetServers().IsDiskAvailable(disk)) continue;
+    const ScrubProgress& scrub = GetServers().GetDisk(disk).scrub;
+    time_ms = std::min(time_ms, scrub.previous_pass_start_unix_ms);
+    for (const auto& unverified : scrub.history.unverified_replicas()) {
+      time_ms = std::min(time_ms, unverified.verification_unix_ms());
+    }
+  }
+  return time_ms;
+}
+
+void ChunkLocator::AddCapacity(proto::QueryResponse& response) {
+  if (runtime_.GetTime() >= file_space_expiry_) {
+    file_space_expiry_ = runtime_.GetTime() + kCapacityCacheLifetime;
+    file_space_ = ComputeFileSpace();
+  }
+  response.set_capacity_bytes(file_space_.capacity_bytes);
+  response.set_available_bytes(file_space_.available_bytes);
+}
+
+DiskSpace ChunkLocator::ComputeFileSpace() const {
+  std::vector<uint64_t> capacities(GetServers().GetRackCount());
+  std::vector<uint64_t> available_sizes(GetServers().GetRackCount());
+  for (ServerIndex index = 0; index < GetServers().GetServerCount(); ++index) {
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat == nullptr || IsServerSilent(index)) continue;
+    const RackIndex rack = GetServers().GetServer(index).rack_index;
+    for (const proto::DiskHealth& health : heartbeat->disks()) {
+      const std::optional<DiskIndex> disk = GetServers().FindDisk(health.disk_id());
+      if (!disk || GetServers().GetDisk(*disk).is_draining) continue;
+      capacities[rack] += health.capacity_bytes();
+      if (health.accepts_writes()) available_sizes[rack] += health.available_bytes();
+    }
+  }
+  return {.capacity_bytes = ComputeFileCapacity(std::move(capacities)),
+          .available_bytes = ComputeFileCapacity(std::move(available_sizes))};
+}
+
+void ChunkLocator::FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const {
+  const ServerRecord& server = GetServers().GetServerOfDisk(disk_index);
+  location.set_disk_id(GetServers().GetDisk(disk_index).disk_id);
+  location.set_address(server.address);
+  location.set_rack(server.rack);
+}
+
+const char* ChunkLocator::DescribeReplica(Replica replica) const {
+  const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
+  if (GetServers().GetServer(disk.server_index).is_dead) return "dead";
+  if (disk.is_failed) return "disk_failed";
+  if (replica.state == ReplicaState::kMissing) return "missing";
+  if (replica.state == ReplicaState::kDamaged) return "damaged";
+  // A disk that has restarted may be an old one until its inventory has been compared.
+  // A frozen cluster compares none, and leaves the check of each replica to the client.
+  const bool is_unconfirmed = !disk.is_reconciled && !log_.IsRollbackPending();
+  return is_unconfirmed || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
+}
+
+bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {
+  return liveness_.GetMajoritySilence(server_index) >= kReadAvoidanceSilence;
+}
+
+std::string ChunkLocator::SignGrant(proto::ChunkGrant grant) const {
+  grant.set_format_version(kChunkTokenFormatVersion);
+  const ClusterTime expiry = liveness_.GetClusterTime() + ToMilliseconds(settings_.token_lifetime);
+  grant.set_expiry_unix_ms(expiry.earliest_ms);
+  grant.set_latest_expiry_unix_ms(expiry.latest_ms);
+  return keys_.Sign(SignaturePurpose::kChunkToken, grant.SerializeAsString());
+}
+
+}  // namespace rackfs

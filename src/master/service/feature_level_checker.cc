@@ -1,0 +1,113 @@
+#include "master/service/feature_level_checker.h"
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kMaxNamedServers = 20;
+
+// A healthy follower can lack the latest entries. The wait is shorter than the first attempt of a
+// client.
+constexpr Duration kMaxReplicationWait = 1s;
+constexpr Duration kReplicationPollInterval = 10ms;
+
+std::string FormatNames(const std::vector<std::string>& names) {
+  if (names.size() <= kMaxNamedServers) return absl::StrJoin(names, ", ");
+  return absl::StrFormat("%s and %d more in `rackfs status --servers`",
+                         absl::StrJoin(names.begin(), names.begin() + kMaxNamedServers, ", "),
+                         names.size() - kMaxNamedServers);
+}
+
+// The servers that prevent a change of the level.
+struct BlockingServers {
+  absl::Status GetStatus(FeatureLevel level) const {
+    if (outdated_names.empty() && silent_names.empty()) return absl::OkStatus();
+    std::string message =
+        absl::StrFormat("not every server is known to support feature level %d", level);
+    if (!outdated_names.empty()) message += "; upgrade " + FormatNames(outdated_names);
+    if (!silent_names.empty()) message += "; start or remove " + FormatNames(silent_names);
+    return absl::FailedPreconditionError(message);
+  }
+
+  std::vector<std::string> outdated_names;
+  std::vector<std::string> silent_names;
+};
+
+}  // namespace
+
+Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
+  const FeatureLevel current_level = context_.GetClusterState().GetFeatureLevel();
+  if (level < current_level || level > kMaxFeatureLevel) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("feature level is out of range: level=%d current_level=%d max_level=%d",
+                        level, current_level, kMaxFeatureLevel));
+  }
+  if (level == current_level) co_return absl::OkStatus();
+
+  BlockingServers blocking;
+  for (const MemberStatus& status : context_.GetLog().GetMemberStatuses()) {
+    const absl::StatusOr<proto::LivenessView> view = co_await liveness_.FetchView(status.member);
+    if (!view.ok()) {
+      blocking.silent_names.push_back(status.member.name);
+    } else if (!SupportsFeatureLevel(*view, level)) {
+      blocking.outdated_names.push_back(status.member.name);
+    }
+  }
+  // An old heartbeat suffices, because a later boot is registered only if it supports the level.
+  auto heartbeats = liveness_.GetUnregisteredHeartbeats();
+  const ServerTable& servers = context_.GetClusterState().GetServers();
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed) continue;
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat != nullptr && heartbeat->boot_id() == server.boot_id) {
+      heartbeats.push_back(heartbeat);
+    } else {
+      blocking.silent_names.push_back(server.name);
+    }
+  }
+  for (const auto& heartbeat : heartbeats) {
+    if (!SupportsFeatureLevel(*heartbeat, level))
+      blocking.outdated_names.push_back(heartbeat->name());
+  }
+  CO_RETURN_IF_ERROR(blocking.GetStatus(level));
+  if (level < kFeatureLevel3) co_return absl::OkStatus();
+  co_return co_await WaitForReplicatedCompactions();
+}
+
+Task<absl::Status> FeatureLevelChecker::WaitForReplicatedCompactions() {
+  const LogIndex log_index = std::min(context_.GetClusterState().GetCompactionLogIndex(),
+                                      context_.GetLog().GetAppliedIndex());
+  const TimePoint deadline = runtime_.GetTime() + kMaxReplicationWait;
+  while (true) {
+    std::vector<std::string> lagging_names;
+    for (const MemberStatus& status : context_.GetLog().GetMemberStatuses()) {
+      if (status.durable_log_index < log_index) lagging_names.push_back(status.member.name);
+    }
+    if (lagging_names.empty()) co_return absl::OkStatus();
+    if (runtime_.GetTime() >= deadline) {
+      // Only a leader knows what the members have stored.
+      CO_RETURN_IF_ERROR(co_await context_.WaitForReadIndex(deadline + kMaxReplicationWait));
+      co_return absl::FailedPreconditionError(
+          "not every master is up to date; wait for or replace " + FormatNames(lagging_names));
+    }
+    co_await runtime_.Sleep(kReplicationPollInterval);
+  }
+}
+
+Task<absl::Status> FeatureLevelChecker::CheckNewMaster(Member member) {
+  const absl::StatusOr<proto::LivenessView> view = co_await liveness_.FetchView(member);
+  const FeatureLevel level = context_.GetClusterState().GetFeatureLevel();
+  if (!view.ok() || SupportsFeatureLevel(*view, level)) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError(
+      absl::StrFormat("%s does not support feature level %d; upgrade it", member.name, level));
+}
+
+}  // namespace rackfs

@@ -1,0 +1,315 @@
+// The operations of Mutation that create, move, delete, restore and copy directory entries.
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "common/check.h"
+#include "common/namespace_version.h"
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+#include "metadata/mutations/mutation.h"
+
+namespace rackfs::metadata {
+namespace {
+
+bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
+  return path.components.size() > ancestor.components.size() &&
+         std::equal(ancestor.components.begin(), ancestor.components.end(),
+                    path.components.begin());
+}
+
+absl::StatusOr<EncodedAttributes> MergeAttributes(const EncodedAttributes& current,
+                                                  const proto::CreateDirectory& request) {
+  const std::string& prefix = request.replaced_attribute_prefix();
+  proto::FileInfo directory;
+  if (current && !prefix.empty()) RACKFS_CHECK(directory.ParseFromString(*current));
+  google::protobuf::RepeatedPtrField<std::string> removed_keys;
+  for (const proto::Attribute& attribute : directory.attributes()) {
+    if (attribute.key().starts_with(prefix)) *removed_keys.Add() = attribute.key();
+  }
+  return EncodeAttributes(request.attributes(), current, removed_keys);
+}
+
+}  // namespace
+
+absl::Status Mutation::OpenOrCreateFile(const proto::OpenOrCreateFile& request) {
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.path()));
+  if (path.IsPresent()) {
+    if (tables_.inodes[path.slot].IsDirectory()) return MakeIsDirectoryError(request.path());
+    SetResultFile(path.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
+                                   /*create_parents=*/false));
+  RETURN_IF_ERROR(CheckQuota(destination, {.file_count = 1}));
+  LinkInode(tree_.CreateFile(), destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.path()));
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  }
+  if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
+    if (!request.attributes().empty()) {
+      ASSIGN_OR_RETURN(EncodedAttributes merged_attributes,
+                       MergeAttributes(tables_.inodes[path.slot].attributes, request));
+      RecordAttributeChange(path);
+      tree_.SetAttributes(path.slot, std::move(merged_attributes));
+    }
+    SetResultFile(path.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
+                                   request.create_parents()));
+  RETURN_IF_ERROR(CheckQuota(destination, {.directory_count = 1}));
+  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
+  const InodeSlot slot = tree_.CreateDirectory();
+  if (attributes) {
+    RecordAttributeChange(destination.path);
+    tree_.SetAttributes(slot, std::move(attributes));
+  }
+  LinkInode(slot, destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Rename(const proto::Rename& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
+                                                                 proto::ACCESS_LEVEL_WRITE));
+  RETURN_IF_ERROR(CheckRemovable(source));
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.destination()));
+  if (request.has_expected_destination_id()) {
+    const FileId file_id = path.IsPresent() ? tables_.inodes.GetFileId(path.slot) : 0;
+    if (file_id != request.expected_destination_id()) {
+      return MakeFileChangedError(
+          absl::StrFormat("%s has changed: expected_destination_id=%d actual_file_id=%d",
+                          request.destination(), request.expected_destination_id(), file_id));
+    }
+  }
+  if (IsBelow(path, source)) {
+    return absl::InvalidArgumentError(absl::StrFormat("cannot move %s to %s, which is inside it",
+                                                      request.source(), request.destination()));
+  }
+  if (request.overwrite() && path.components == source.components) {
+    SetResultFile(source.slot);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), source.slot, request.overwrite(),
+                                   /*create_parents=*/false));
+  if (destination.path.team_id != source.team_id) {
+    RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
+  }
+  RecordRemoval(source);
+  RecordDirectoryChange(destination.path);
+  LinkInode(source.slot, destination);
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::Remove(const proto::Remove& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath path,
+                   ResolvePresentPath(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
+  const bool is_directory = tables_.inodes[path.slot].IsDirectory();
+  if (is_directory && request.expected_kind() == proto::Remove::KIND_FILE) {
+    return MakeIsDirectoryError(request.path());
+  }
+  if (!is_directory && request.expected_kind() == proto::Remove::KIND_DIRECTORY) {
+    return MakeNotDirectoryError(request.path());
+  }
+  if (request.expects_no_attributes() && tables_.inodes[path.slot].attributes != nullptr) {
+    return MakeFileChangedError(request.path() + " has attributes");
+  }
+  if (const FileId file_id = tables_.inodes.GetFileId(path.slot);
+      request.has_expected_file_id() && request.expected_file_id() != file_id) {
+    return MakeFileChangedError(
+        absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", request.path(),
+                        request.expected_file_id(), file_id));
+  }
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
+  }
+  if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
+  RETURN_IF_ERROR(CheckRemovable(path));
+  const std::optional<ResolvedPath> parent =
+      request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
+  // Below level 3 an emptied parent is pruned by a removal of its own. Its entries stay absent.
+  const bool is_pruning = !tables_.cluster.HasFeatureLevel(kFeatureLevel3) &&
+                          request.expected_kind() == proto::Remove::KIND_DIRECTORY &&
+                          request.purge() && !request.recursive() && path.components.size() > 1;
+  RecordRemoval(path, is_pruning);
+  if (parent) RecordDirectoryChange(*parent);
+  if (request.purge()) {
+    tree_.ReleaseInode(path.slot);
+  } else {
+    tree_.TrashInode(path.slot, path.GetCanonicalPath());
+  }
+  if (parent) tree_.ReleaseInode(parent->slot);
+  return absl::OkStatus();
+}
+
+std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) const {
+  const InodeSlot removed_slot = path.slot;
+  for (; path.components.size() > 2; path.components.pop_back(), --path.present_count) {
+    const InodeSlot parent_slot = tables_.inodes[path.slot].parent;
+    const Inode& parent = tables_.inodes[parent_slot];
+    if (parent.attributes != nullptr || IsLocked(parent_slot) ||
+        parent.GetDirectory().usage.GetEntryCount() !=
+            tables_.inodes[path.slot].GetUsage().GetEntryCount()) {
+      break;
+    }
+    path.slot = parent_slot;
+  }
+  if (path.slot == removed_slot) return std::nullopt;
+  return path;
+}
+
+void Mutation::RecordRemoval(const ResolvedPath& path, bool is_pruning) {
+  RecordDirectoryChange(path);
+  RemovalHistory& history = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
+                                ? tables_.removal_history
+                                : tables_.unreplicated_removals;
+  history.AddRemoval(path.team_id, is_pruning ? GetAttributePath(path.components) : path.components,
+                     tables_.last_sequence);
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3) && tables_.inodes[path.slot].IsDirectory()) {
+    tables_.unreplicated_directory_changes.AddRemoval(path.team_id, path.components,
+                                                      tables_.cluster.GetLogIndex());
+  }
+}
+
+absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {
+  if (!IsLogIndexVersion(version) &&
+      !tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path.components),
+                                              version)) {
+    return absl::OkStatus();
+  }
+  return MakeFileChangedError(absl::StrFormat("%s may have changed: unchanged_since_version=%d",
+                                              path.GetCanonicalPath(), version));
+}
+
+absl::Status Mutation::AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request) {
+  const std::string id_path = absl::StrFormat("@%d", tables_.inodes.GetFileId(slot));
+  const absl::StatusOr<ResolvedPath> path = ResolveWritablePath(id_path);
+  const bool changes_attributes =
+      !request.set_attributes().empty() || !request.removed_attribute_keys().empty();
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    if (path.ok() && changes_attributes) {
+      tables_.unreplicated_directory_changes.AddRemoval(
+          path->team_id, GetAttributePath(path->components), tables_.cluster.GetLogIndex());
+    }
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(path.status());
+  if (request.has_unchanged_since_version()) {
+    RETURN_IF_ERROR(CheckDirectoryUnchanged(*path, request.unchanged_since_version()));
+  }
+  if (changes_attributes) RecordAttributeChange(*path);
+  return absl::OkStatus();
+}
+
+void Mutation::RecordAttributeChange(const ResolvedPath& path) {
+  tables_.removal_history.AddRemoval(path.team_id, GetAttributePath(path.components),
+                                     tables_.IssueSequence());
+}
+
+absl::Status Mutation::Undelete(const proto::Undelete& request) {
+  ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
+  // A copy, because the resolved path points into it.
+  const Detachment entry = *tables_.inodes[slot].detachment;
+  ASSIGN_OR_RETURN(
+      ResolvedPath path,
+      ResolveWritablePath(request.destination().empty() ? entry.path : request.destination()));
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), slot, /*overwrite=*/false,
+                                   /*create_parents=*/true));
+  const Usage usage = tables_.inodes[slot].GetUsage();
+  RETURN_IF_ERROR(
+      CheckQuota(destination, usage, destination.path.team_id == entry.team_id ? usage : Usage()));
+  LinkInode(slot, destination);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<InodeSlot> Mutation::FindTrashEntry(const proto::Undelete& request) const {
+  if (request.trash_id() != 0) {
+    // The id of a trash entry is the file id of its top inode.
+    const std::optional<InodeSlot> slot = tables_.inodes.FindInode(request.trash_id());
+    if (slot && tables_.inodes[*slot].state == InodeState::kTrashed &&
+        tables_.teams.HasAccess(caller_, tables_.inodes[*slot].detachment->team_id,
+                                proto::ACCESS_LEVEL_WRITE)) {
+      return *slot;
+    }
+    return absl::NotFoundError(
+        absl::StrFormat("the trash has no entry with id %d", request.trash_id()));
+  }
+  ASSIGN_OR_RETURN(std::vector<TrashRange> ranges, ResolveWritableTrash(request.path()));
+  const auto& trash = tables_.inodes.GetIndexes().trash;
+  std::map<uint64_t, InodeSlot> slots_by_sequence;
+  for (TrashRange& range : ranges) {
+    const auto oldest = trash.lower_bound(range.start);
+    range.start.sequence = std::numeric_limits<uint64_t>::max();
+    if (const auto end = trash.upper_bound(range.start); oldest != end) {
+      slots_by_sequence[std::prev(end)->first.sequence] = std::prev(end)->second;
+    }
+  }
+  if (slots_by_sequence.empty()) {
+    return absl::NotFoundError(
+        absl::StrFormat("the trash has no entry that was deleted at %s", request.path()));
+  }
+  return slots_by_sequence.rbegin()->second;
+}
+
+absl::StatusOr<std::vector<TrashRange>> Mutation::ResolveWritableTrash(
+    std::string_view path) const {
+  ASSIGN_OR_RETURN(std::vector<TrashRange> ranges,
+                   ResolveTrashRanges(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE));
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3))
+    ranges.erase(ranges.begin(), ranges.end() - 1);
+  return ranges;
+}
+
+absl::Status Mutation::PurgeTrash(const proto::PurgeTrash& request) {
+  ASSIGN_OR_RETURN(const std::vector<TrashRange> ranges, ResolveWritableTrash(request.path()));
+  const auto& trash = tables_.inodes.GetIndexes().trash;
+  for (const TrashRange& range : ranges) {
+    for (auto entry = trash.lower_bound(range.start);
+         entry != trash.end() && range.Contains(entry->first);
+         entry = trash.lower_bound(range.start)) {
+      if (response_.purged_count() == kMaxPurgedEntries) {
+        response_.set_has_more(true);
+        break;
+      }
+      tree_.ReleaseInode(entry->second);
+      response_.set_purged_count(response_.purged_count() + 1);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
+                                                                 proto::ACCESS_LEVEL_READ));
+  if (source.slot == kRootSlot) {
+    return absl::InvalidArgumentError("/ cannot be the source of a snapshot");
+  }
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(request.destination()));
+  ASSIGN_OR_RETURN(const Destination destination,
+                   PlanDestination(std::move(path), source.slot, /*overwrite=*/false,
+                                   /*create_parents=*/false));
+  RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
+  if (tables_.inodes[source.slot].IsDirectory() &&
+      tables_.copier.GetPendingSnapshotCount() >= kMaxPendingSnapshots) {
+    return MakeOverloadedError(
+        absl::StrFormat("%d tree snapshots are still being copied", kMaxPendingSnapshots),
+        kRetryDelay);
+  }
+
+  const uint64_t sequence = tables_.IssueSequence();
+  LinkInode(tables_.copier.CopyInode(source.slot, sequence), destination);
+  int64_t budget = kCopyBudget;
+  tables_.copier.AdvanceSnapshot(sequence, budget);
+  return absl::OkStatus();
+}
+
+}  // namespace rackfs::metadata

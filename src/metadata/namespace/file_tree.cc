@@ -1,0 +1,197 @@
+#include "metadata/namespace/file_tree.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace rackfs::metadata {
+
+InodeSlot FileTree::CreateFile(ExtentList extents) {
+  const uint64_t version = tables_.IssueSequence();
+  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
+                                  .content = FileContent{std::move(extents), version}},
+                                 tables_.cluster.GetEpoch());
+}
+
+InodeSlot FileTree::CreateDirectory(TeamId team_id) {
+  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
+                                  .content = DirectoryContent{.team_id = team_id}},
+                                 tables_.cluster.GetEpoch());
+}
+
+void FileTree::LinkInode(InodeSlot slot, InodeSlot parent, std::string_view name) {
+  AddEntry(slot, parent, name);
+  tables_.inodes.UpdatePathBounds(parent);
+  PropagateRetention(slot);
+}
+
+void FileTree::LinkInodeWithParents(InodeSlot slot, InodeSlot parent,
+                                    std::span<const std::string_view> names) {
+  // The bounds of every new directory change with the last link, which updates all of them once.
+  for (const std::string_view name : names.first(names.size() - 1)) {
+    const InodeSlot directory = CreateDirectory();
+    AddEntry(directory, parent, name);
+    parent = directory;
+  }
+  LinkInode(slot, parent, names.back());
+}
+
+void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name) {
+  DetachInode(slot);
+  ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
+  Inode& inode = RecordChange(slot);
+  inode.parent = parent;
+  // Assignment would keep the buffer of a longer name or staging key.
+  std::string(name).swap(inode.name);
+  inode.link_sequence = tables_.IssueSequence();
+  if (inode.GetUsage().GetEntryCount() > 1 && tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    inode.GetDirectory().move_time_unix_ns = inode.change_time_unix_ns;
+  }
+  AttachInode(slot, InodeState::kLinked);
+}
+
+void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {
+  DetachInode(slot);
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  inode.name = std::move(key);
+  detachment.time_unix_ms = tables_.cluster.GetLatestTimeUnixMs();
+  inode.detachment = std::make_shared<Detachment>(std::move(detachment));
+  AttachInode(slot, InodeState::kStaged);
+}
+
+void FileTree::TrashInode(InodeSlot slot, std::string path) {
+  const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
+  DetachInode(slot);
+  Inode& inode = RecordChange(slot);
+  inode.detachment =
+      std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(), std::move(path));
+  inode.link_sequence = tables_.IssueSequence();
+  AttachInode(slot, InodeState::kTrashed);
+}
+
+void FileTree::ReleaseInode(InodeSlot slot) {
+  const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
+  DetachInode(slot);
+  tables_.inodes.GetMutable(slot).releasing_team_id = team_id;
+  AttachInode(slot, InodeState::kReleased);
+}
+
+Inode& FileTree::ModifyInode(InodeSlot slot) {
+  tables_.copier.PreserveInode(slot);
+  return RecordChange(slot);
+}
+
+Inode& FileTree::RecordChange(InodeSlot slot) {
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return inode;
+  // An incremental backup misses a change whose time is too early, so this is an upper bound.
+  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+  constexpr int64_t kMaxTime = std::numeric_limits<int64_t>::max();
+  const int64_t time_ms =
+      std::min(tables_.cluster.GetLatestTimeUnixMs() + 1, kMaxTime / kNanosecondsPerMs);
+  inode.change_time_unix_ns =
+      std::max(std::min(inode.change_time_unix_ns, kMaxTime - 1) + 1, time_ms * kNanosecondsPerMs);
+  return inode;
+}
+
+void FileTree::SetAttributes(InodeSlot slot, std::shared_ptr<const std::string> attributes) {
+  Inode& inode = ModifyInode(slot);
+  const Usage old_usage = inode.GetUsage();
+  inode.attributes = std::move(attributes);
+  AddUsage(slot, inode.GetUsage() - old_usage);
+}
+
+void FileTree::ChangeExtents(InodeSlot slot, absl::FunctionRef<void(ExtentList&)> change) {
+  tables_.extents.SetOwner(tables_.inodes.LocateInode(slot).team_id);
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  const Usage old_usage = inode.GetUsage();
+  change(inode.GetFile().extents);
+  AddUsage(slot, inode.GetUsage() - old_usage);
+}
+
+void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
+                             absl::FunctionRef<void(ExtentList&)> change) {
+  Inode& inode = ModifyInode(slot);
+  FileContent& file = inode.GetFile();
+  ChangeExtents(slot, change);
+  file.version = tables_.IssueSequence();
+  if (is_rewrite) file.rewrite_version = file.version;
+  inode.modification_time_unix_ns = GetTimeUnixNs();
+  if (tables_.inodes[slot].state == InodeState::kStaged) TouchStagingFile(slot);
+}
+
+InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
+  Detachment detachment = *tables_.inodes[slot].detachment;
+  ExtentList extents;
+  ChangeExtents(slot, [&](ExtentList& list) { std::swap(list, extents); });
+  ReleaseInode(slot);
+  const InodeSlot new_slot = CreateFile();
+  const Inode& old_inode = tables_.inodes[slot];
+  std::string key = old_inode.name;
+  auto attributes = old_inode.attributes;
+  Inode& new_inode = tables_.inodes.GetMutable(new_slot);
+  new_inode.attributes = std::move(attributes);
+  new_inode.GetFile().extents = std::move(extents);
+  StageFile(new_slot, std::move(key), std::move(detachment));
+  return new_slot;
+}
+
+void FileTree::SetStagingRole(InodeSlot slot, StagingRole role) {
+  const Inode& inode = tables_.inodes[slot];
+  Detachment detachment = *inode.detachment;
+  detachment.staging_role = role;
+  StageFile(slot, inode.name, std::move(detachment));
+}
+
+void FileTree::TouchStagingFile(InodeSlot slot) {
+  const Inode& inode = tables_.inodes[slot];
+  if (!inode.name.empty()) StageFile(slot, inode.name, *inode.detachment);
+}
+
+void FileTree::ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms) {
+  ModifyInode(slot).retain_until_unix_ms = retain_until_unix_ms;
+  PropagateRetention(slot);
+}
+
+void FileTree::DetachInode(InodeSlot slot) {
+  InodeTable& inodes = tables_.inodes;
+  const InodeState state = inodes[slot].state;
+  if (state == InodeState::kDetached) return;
+  const InodeSlot parent_slot = inodes[slot].parent;
+  tables_.copier.PreserveInode(slot);
+  AddUsage(slot, -inodes[slot].GetUsage());
+  inodes.DetachInode(slot);
+  if (state != InodeState::kLinked) return;
+  RecordChange(parent_slot).modification_time_unix_ns = GetTimeUnixNs();
+  inodes.UpdatePathBounds(parent_slot);
+}
+
+void FileTree::AttachInode(InodeSlot slot, InodeState state) {
+  tables_.inodes.AttachInode(slot, state);
+  AddUsage(slot, tables_.inodes[slot].GetUsage());
+}
+
+void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
+  InodeTable& inodes = tables_.inodes;
+  // The root has no total, because the sum over all teams could overflow.
+  while (inodes[slot].parent != kRootSlot) {
+    slot = inodes[slot].parent;
+    inodes.GetMutable(slot).GetDirectory().usage += change;
+  }
+  const InodeLocation location = inodes.LocateInode(slot);
+  if (location.state == InodeState::kDetached) return;
+  tables_.teams.AddUsage(location, change);
+  tables_.inode_memory.AddBytes(location.team_id, change.memory_bytes);
+}
+
+void FileTree::PropagateRetention(InodeSlot slot) {
+  InodeTable& inodes = tables_.inodes;
+  const int64_t retain_until_unix_ms = inodes[slot].retain_until_unix_ms;
+  for (InodeSlot ancestor = inodes[slot].parent;
+       ancestor != kRootSlot && inodes[ancestor].retain_until_unix_ms < retain_until_unix_ms;
+       ancestor = inodes[ancestor].parent) {
+    inodes.GetMutable(ancestor).retain_until_unix_ms = retain_until_unix_ms;
+  }
+}
+
+}  // namespace rackfs::metadata

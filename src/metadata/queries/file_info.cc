@@ -1,0 +1,147 @@
+#include "metadata/queries/file_info.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "common/check.h"
+#include "common/path.h"
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+void FillRootTotals(const Tables& tables, TeamId caller, proto::FileInfo& info) {
+  constexpr uint64_t kMaxTotalBytes = std::numeric_limits<int64_t>::max();
+  tables.teams.VisitReadableTeams(caller, [&](const Team& team) {
+    const Usage& usage = team.linked_usage;
+    info.set_size(std::min(info.size() + usage.byte_count, kMaxTotalBytes));
+    info.set_file_count(info.file_count() + usage.file_count);
+  });
+}
+
+int64_t GetAncestorMoveTimeUnixNs(const InodeTable& inodes, InodeSlot slot) {
+  int64_t time_unix_ns = 0;
+  while ((slot = inodes[slot].parent) != kRootSlot) {
+    time_unix_ns = std::max(time_unix_ns, inodes[slot].GetDirectory().move_time_unix_ns);
+  }
+  return time_unix_ns;
+}
+
+// The end of the millisecond, like a change time.
+int64_t GetDeletionTimeUnixNs(const Inode& inode) {
+  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+  constexpr int64_t kMaxTimeMs = std::numeric_limits<int64_t>::max() / kNanosecondsPerMs;
+  return std::min(inode.detachment->time_unix_ms + 1, kMaxTimeMs) * kNanosecondsPerMs;
+}
+
+}  // namespace
+
+absl::StatusOr<EncodedAttributes> EncodeAttributes(
+    const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
+    const EncodedAttributes& current,
+    const google::protobuf::RepeatedPtrField<std::string>& removed_keys) {
+  if (added.empty() && removed_keys.empty()) return current;
+  const auto check_count = [](size_t count) {
+    if (count <= kMaxAttributeCount) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrFormat("attribute count is %d, the limit is %d", count, kMaxAttributeCount));
+  };
+  RETURN_IF_ERROR(check_count(std::max(added.size(), removed_keys.size())));
+
+  proto::FileInfo old_info;
+  if (current) RACKFS_CHECK(old_info.ParseFromString(*current));
+  std::map<std::string_view, std::string_view> values;
+  for (const proto::Attribute& attribute : old_info.attributes()) {
+    values[attribute.key()] = attribute.value();
+  }
+  for (const std::string& key : removed_keys) values.erase(key);
+  for (const proto::Attribute& attribute : added) values[attribute.key()] = attribute.value();
+
+  RETURN_IF_ERROR(check_count(values.size()));
+  if (values.contains("")) return absl::InvalidArgumentError("an attribute key is empty");
+  size_t byte_count = 0;
+  for (const auto& [key, value] : values) byte_count += key.size() + value.size();
+  if (byte_count > kMaxAttributeBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat("attribute size is %d bytes, the limit is %d",
+                                                      byte_count, kMaxAttributeBytes));
+  }
+  if (values.empty()) return EncodedAttributes();
+
+  proto::FileInfo info;
+  for (const auto& [key, value] : values) {
+    proto::Attribute& attribute = *info.add_attributes();
+    attribute.set_key(std::string(key));
+    attribute.set_value(std::string(value));
+  }
+  return std::make_shared<const std::string>(info.SerializeAsString());
+}
+
+std::optional<std::string> FindAttribute(const Inode& inode, std::string_view key) {
+  // Most searches need no parsing.
+  if (!inode.attributes || inode.attributes->find(key) == std::string::npos) return std::nullopt;
+  proto::FileInfo info;
+  RACKFS_CHECK(info.ParseFromString(*inode.attributes));
+  for (const proto::Attribute& attribute : info.attributes()) {
+    if (attribute.key() == key) return attribute.value();
+  }
+  return std::nullopt;
+}
+
+void AddReplacementTime(const Tables& tables, InodeSlot slot, proto::FileInfo& info) {
+  const InodeTable& inodes = tables.inodes;
+  const Inode& inode = inodes[slot];
+  const auto& trash = inodes.GetIndexes().trash;
+  if (inode.change_time_unix_ns != 0 || inode.IsDirectory() || trash.empty()) return;
+  const InodeLocation location = inodes.LocateInode(slot);
+  if (location.state != InodeState::kLinked) return;
+  PathComponents components;
+  for (; slot != kRootSlot; slot = inodes[slot].parent) components.push_back(inodes[slot].name);
+  std::ranges::reverse(components);
+
+  const TrashKey key{location.team_id, JoinPath(components) + "/", UINT64_MAX};
+  auto entry = trash.upper_bound(key);
+  const auto find_next_predecessor = [&]() -> const Inode* {
+    if (entry == trash.begin()) return nullptr;
+    --entry;
+    const bool has_path = entry->first.team_id == key.team_id && entry->first.path == key.path;
+    return has_path ? &inodes[entry->second] : nullptr;
+  };
+  const Inode* predecessor = find_next_predecessor();
+  if (predecessor == nullptr) return;
+  int64_t previous_time_unix_ns = predecessor->modification_time_unix_ns;
+  if (const Inode* earlier = find_next_predecessor()) {
+    previous_time_unix_ns = std::max(previous_time_unix_ns, GetDeletionTimeUnixNs(*earlier));
+  }
+  if (inode.modification_time_unix_ns > previous_time_unix_ns) return;
+  info.set_ancestor_move_time_unix_ns(
+      std::max(info.ancestor_move_time_unix_ns(), GetDeletionTimeUnixNs(*predecessor)));
+}
+
+void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info) {
+  const Inode& inode = tables.inodes[slot];
+  if (inode.attributes) RACKFS_CHECK(info.ParseFromString(*inode.attributes));
+  info.set_name(inode.name);
+  info.set_file_id(tables.inodes.GetFileId(slot));
+  info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
+  info.set_change_time_unix_ns(inode.change_time_unix_ns);
+  info.set_ancestor_move_time_unix_ns(GetAncestorMoveTimeUnixNs(tables.inodes, slot));
+  info.set_is_deleted(inode.state == InodeState::kTrashed &&
+                      tables.cluster.HasFeatureLevel(kFeatureLevel2));
+  if (inode.IsDirectory()) {
+    info.set_is_directory(true);
+    info.set_size(inode.GetDirectory().usage.byte_count);
+    info.set_file_count(inode.GetDirectory().usage.file_count);
+    if (slot == kRootSlot) FillRootTotals(tables, caller, info);
+    return;
+  }
+  const FileContent& file = inode.GetFile();
+  info.set_size(file.extents.GetSize());
+  info.set_extent_count(file.extents.extent_count);
+  info.set_version(file.version);
+  info.set_rewrite_version(file.rewrite_version);
+  info.set_retain_until_unix_ms(inode.retain_until_unix_ms);
+}
+
+}  // namespace rackfs::metadata

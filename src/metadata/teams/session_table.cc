@@ -1,0 +1,65 @@
+#include "metadata/teams/session_table.h"
+
+#include <algorithm>
+
+namespace rackfs::metadata {
+
+void SessionTable::AddResult(Session& session, uint64_t sequence, std::string result) {
+  session.result_bytes += result.size();
+  memory_.AddBytes(session.team_id, kSessionResultBytes + std::ssize(result));
+  session.results.emplace_hint(session.results.end(), sequence, std::move(result));
+}
+
+void SessionTable::AdvanceFirstPending(Session& session, uint64_t sequence) {
+  session.first_pending_sequence = std::max(session.first_pending_sequence, sequence);
+  auto& results = session.results;
+  while (!results.empty() && results.begin()->first < session.first_pending_sequence) {
+    const std::string& result = results.begin()->second;
+    session.result_bytes -= result.size();
+    memory_.AddBytes(session.team_id, -kSessionResultBytes - std::ssize(result));
+    results.erase(results.begin());
+  }
+}
+
+const Session* SessionTable::FindSession(SessionId session_id) const {
+  const auto& shard = shards_.GetPage(session_id % kShardCount);
+  const auto entry = shard.find(session_id);
+  return entry == shard.end() ? nullptr : &entry->second;
+}
+
+Session& SessionTable::GetMutable(SessionId session_id) {
+  return shards_.GetMutablePage(session_id % kShardCount).at(session_id);
+}
+
+size_t SessionTable::GetSessionCount(TeamId team_id) const {
+  const auto entry = session_counts_.find(team_id);
+  return entry == session_counts_.end() ? 0 : entry->second;
+}
+
+std::vector<SessionId> SessionTable::ListSessionIds() const {
+  std::vector<SessionId> session_ids;
+  for (size_t index = 0; index < kShardCount; ++index) {
+    for (const auto& [session_id, session] : shards_.GetPage(index)) {
+      session_ids.push_back(session_id);
+    }
+  }
+  std::ranges::sort(session_ids);
+  return session_ids;
+}
+
+Session& SessionTable::AddSession(SessionId session_id, TeamId team_id) {
+  ++session_counts_[team_id];
+  memory_.AddBytes(team_id, kSessionBytes);
+  return shards_.GetMutablePage(session_id % kShardCount)[session_id] = {.team_id = team_id};
+}
+
+void SessionTable::RemoveSession(SessionId session_id) {
+  const Session& session = GetMutable(session_id);
+  --session_counts_[session.team_id];
+  memory_.AddBytes(session.team_id, -kSessionBytes -
+                                        kSessionResultBytes * std::ssize(session.results) -
+                                        static_cast<int64_t>(session.result_bytes));
+  shards_.GetMutablePage(session_id % kShardCount).erase(session_id);
+}
+
+}  // namespace rackfs::metadata

@@ -1,0 +1,207 @@
+#include "metadata/teams/team_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/status.h"
+#include "metadata/metadata_limits.h"
+
+namespace rackfs::metadata {
+namespace {
+
+absl::Status MakeQuotaError(const std::string& message) {
+  return WithReason(absl::ResourceExhaustedError(message), ErrorReason::kQuotaExceeded);
+}
+
+// Checks one member of Usage against `quota`.
+absl::Status CheckQuantity(const Team& team, std::string_view unit, int64_t Usage::* quantity,
+                           uint64_t quota, const Usage& active_change, const Usage& trash_change) {
+  if (quota == 0) return absl::OkStatus();
+  const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
+  const int64_t used = team.GetActiveUsage().*quantity;
+  const int64_t growth = active_change.*quantity;
+  if (growth > 0 && used + growth > limit) {
+    return MakeQuotaError(absl::StrFormat(
+        "quota of team %s exceeded: %d %s are in use, the request adds %d, the limit is %d",
+        team.name, used, unit, growth, limit));
+  }
+  const int64_t trashed = team.trashed_usage.*quantity;
+  const int64_t total_growth = growth + trash_change.*quantity;
+  if (total_growth > 0 && used + trashed + total_growth > 2 * limit) {
+    return MakeQuotaError(absl::StrFormat(
+        "quota of team %s exceeded: %d %s are in use and %d in the trash, the request adds %d, the "
+        "limit including the trash is %d; purge the trash",
+        team.name, used, unit, trashed, total_growth, 2 * limit));
+  }
+  return absl::OkStatus();
+}
+
+// Returns the largest growth that CheckQuantity() accepts for a nonzero `quota`.
+uint64_t GetAvailableQuantity(const Team& team, int64_t Usage::* quantity, uint64_t quota) {
+  const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
+  const int64_t active_limit = std::min(limit, 2 * limit - team.trashed_usage.*quantity);
+  return std::max<int64_t>(active_limit - team.GetActiveUsage().*quantity, 0);
+}
+
+}  // namespace
+
+std::optional<TeamId> TeamTable::FindTeam(const std::string& name) const {
+  const auto entry = ids_by_name_.find(name);
+  if (entry == ids_by_name_.end()) return std::nullopt;
+  return entry->second;
+}
+
+absl::StatusOr<TeamId> TeamTable::FindAdministeredTeam(TeamId caller,
+                                                       const std::string& name) const {
+  const std::optional<TeamId> team_id = FindTeam(name);
+  if (team_id != caller) RETURN_IF_ERROR(CheckAdministrator(caller, "administering another team"));
+  if (!team_id) {
+    return absl::NotFoundError(
+        absl::StrFormat("team %s does not exist", name.substr(0, kMaxNameBytes)));
+  }
+  return *team_id;
+}
+
+absl::Status TeamTable::Authenticate(const Principal& principal) const {
+  if (principal.is_server || (principal.team_id < teams_.GetSize() &&
+                              teams_[principal.team_id].key_ids.contains(principal.key_id))) {
+    return absl::OkStatus();
+  }
+  return absl::UnauthenticatedError(
+      absl::StrFormat("the access key is revoked or unknown: team_id=%d key_id=%d",
+                      principal.team_id, principal.key_id));
+}
+
+bool TeamTable::HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const {
+  if (caller == kAdministratorTeamId || caller == owner) return true;
+  const auto& grants = teams_[owner].grants;
+  const auto grant = grants.find(caller);
+  return grant != grants.end() && grant->second >= level;
+}
+
+absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
+                                   const Usage& trash_change) const {
+  const Team& team = teams_[team_id];
+  const Usage growth = active_change + trash_change;
+  RETURN_IF_ERROR(CheckEntryCount(growth.GetEntryCount()));
+  if ((team.GetActiveUsage() + team.trashed_usage + growth).byte_count > kMaxTeamBytes) {
+    return MakeQuotaError(absl::StrFormat("the files of team %s would exceed the limit of %d bytes",
+                                          team.name, kMaxTeamBytes));
+  }
+  RETURN_IF_ERROR(CheckQuantity(team, "bytes", &Usage::byte_count, team.max_bytes, active_change,
+                                trash_change));
+  RETURN_IF_ERROR(CheckQuantity(team, "files", &Usage::file_count, team.max_files, active_change,
+                                trash_change));
+  // Enough for every file to have a path of its own, but a bound on the memory of the masters.
+  const uint64_t max_directories =
+      std::min<uint64_t>(team.max_files, kMaxEntryCount) * kMaxPathDepth;
+  return CheckQuantity(team, "directories", &Usage::directory_count, max_directories, active_change,
+                       trash_change);
+}
+
+absl::Status TeamTable::CheckEntryCount(int64_t added_count) const {
+  if (added_count <= 0 || entry_count_ + added_count <= kMaxEntryCount) return absl::OkStatus();
+  return MakeQuotaError(absl::StrFormat(
+      "the namespace would exceed its limit of %d files and directories", kMaxEntryCount));
+}
+
+proto::QuotaBalance TeamTable::GetQuotaBalance(TeamId team_id) const {
+  const Team& team = teams_[team_id];
+  proto::QuotaBalance balance;
+  balance.set_max_bytes(team.max_bytes);
+  balance.set_available_bytes(GetAvailableQuantity(team, &Usage::byte_count, team.max_bytes));
+  balance.set_max_files(team.max_files);
+  balance.set_available_files(GetAvailableQuantity(team, &Usage::file_count, team.max_files));
+  return balance;
+}
+
+absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
+    TeamId team_id, const ChunkOverhead& overhead, const proto::AllocateChunks& request) const {
+  const Team& team = teams_[team_id];
+  if (team.max_bytes == 0 || request.chunk_bytes() == 0) return request.placements_size();
+  const auto clamp_size = [](uint64_t size) {
+    return static_cast<int64_t>(std::min<uint64_t>(size, kMaxTeamBytes));
+  };
+  const int64_t limit =
+      2 * clamp_size(team.max_bytes) + clamp_size(request.overhead_allowance_bytes());
+  const int64_t chunk_count =
+      (limit - overhead.unreferenced_bytes) / clamp_size(request.chunk_bytes()) -
+      overhead.open_chunk_count;
+  if (chunk_count > 0) return chunk_count;
+  return MakeQuotaError(absl::StrFormat(
+      "quota of team %s exceeded: it has %d open chunks of %d bytes, and %d overwritten or deleted "
+      "bytes that are not compacted yet, the limit for both is %d bytes; use fewer writers, or "
+      "wait for compaction",
+      team.name, overhead.open_chunk_count, request.chunk_bytes(), overhead.unreferenced_bytes,
+      limit));
+}
+
+void TeamTable::VisitReadableTeams(TeamId caller,
+                                   absl::FunctionRef<void(const Team&)> visitor) const {
+  if (caller == kAdministratorTeamId) {
+    for (const auto& [name, team_id] : ids_by_name_) visitor(teams_[team_id]);
+    return;
+  }
+  visitor(teams_[caller]);
+  for (const TeamId team_id : GetGrantors(caller)) visitor(teams_[team_id]);
+}
+
+void TeamTable::SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level) {
+  auto& grants = teams_.GetMutable(team_id).grants;
+  if (level == proto::ACCESS_LEVEL_NONE) {
+    grants.erase(grantee_id);
+    grantors_[grantee_id].erase(team_id);
+  } else {
+    grants[grantee_id] = level;
+    grantors_[grantee_id].insert(team_id);
+  }
+}
+
+TeamId TeamTable::AddTeam(Team team) {
+  const auto team_id = static_cast<TeamId>(teams_.AddElement());
+  if (!team.name.empty()) ids_by_name_.emplace(team.name, team_id);
+  grantors_.try_emplace(team_id);
+  for (const auto& [grantee_id, level] : team.grants) grantors_[grantee_id].insert(team_id);
+  teams_.GetMutable(team_id) = std::move(team);
+  return team_id;
+}
+
+void TeamTable::RemoveTeam(TeamId team_id) {
+  for (const TeamId grantor_id : std::exchange(grantors_.at(team_id), {})) {
+    teams_.GetMutable(grantor_id).grants.erase(team_id);
+  }
+  const Team team = std::exchange(teams_.GetMutable(team_id), {});
+  for (const auto& [grantee_id, level] : team.grants) grantors_.at(grantee_id).erase(team_id);
+  ids_by_name_.erase(team.name);
+}
+
+void TeamTable::AddUsage(const InodeLocation& location, const Usage& change) {
+  Team& team = teams_.GetMutable(location.team_id);
+  if (location.state == InodeState::kLinked) {
+    team.linked_usage += change;
+  } else if (location.state == InodeState::kStaged) {
+    const StagingCharge charge = GetStagingCharge(location.staging_role, change);
+    team.staged_usage += charge.active;
+    team.trashed_usage += charge.trashed;
+  } else if (location.state == InodeState::kTrashed) {
+    team.trashed_usage += change;
+  } else {
+    return;
+  }
+  entry_count_ += change.GetEntryCount();
+}
+
+StagingCharge GetStagingCharge(StagingRole role, const Usage& usage) {
+  if (role == StagingRole::kFile) return {.active = usage};
+  const Usage bytes = {.byte_count = usage.byte_count};
+  return role == StagingRole::kPart ? StagingCharge{.active = bytes}
+                                    : StagingCharge{.trashed = bytes};
+}
+
+absl::Status CheckAdministrator(TeamId caller, std::string_view operation) {
+  if (caller == kAdministratorTeamId) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrFormat("permission denied: %s requires the administrator's key", operation));
+}
+
+}  // namespace rackfs::metadata

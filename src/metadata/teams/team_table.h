@@ -1,0 +1,118 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "common/copy_on_write.h"
+#include "metadata/cluster/chunk_table.h"
+#include "metadata/namespace/inode_table.h"
+#include "metadata/teams/usage.h"
+#include "proto/master.pb.h"
+#include "rpc/credentials.h"
+
+namespace rackfs::metadata {
+
+inline constexpr const char* kAdministratorTeamName = "admin";
+
+struct Team {
+  // What the quota limits.
+  Usage GetActiveUsage() const { return linked_usage + staged_usage; }
+
+  // Empty for a removed team.
+  std::string name;
+  // Zero means unlimited.
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+  // By grantee.
+  absl::btree_map<TeamId, proto::AccessLevel> grants;
+  absl::btree_set<uint64_t> key_ids;
+
+  // Derived from the inodes.
+  Usage linked_usage;
+  Usage staged_usage;
+  Usage trashed_usage;
+};
+
+// What a staging file adds to the active usage and to the trash of its team.
+struct StagingCharge {
+  Usage active;
+  Usage trashed;
+};
+
+StagingCharge GetStagingCharge(StagingRole role, const Usage& usage);
+
+// The teams, with their keys, grants and quotas. Ids are dense and start with the administrator.
+class TeamTable {
+ public:
+  using Teams = CopyOnWriteArray<Team, 16>;
+
+  size_t GetTeamCount() const { return teams_.GetSize(); }
+  const Team& operator[](TeamId team_id) const { return teams_[team_id]; }
+
+  // The name, the grants and the usage must not be changed.
+  Team& GetMutable(TeamId team_id) { return teams_.GetMutable(team_id); }
+
+  const absl::btree_map<std::string, TeamId>& GetIdsByName() const { return ids_by_name_; }
+  std::optional<TeamId> FindTeam(const std::string& name) const;
+
+  // Returns team `name` if `caller` is that team or the administrator. For other callers, the error
+  // does not reveal whether the team exists.
+  absl::StatusOr<TeamId> FindAdministeredTeam(TeamId caller, const std::string& name) const;
+
+  absl::Status Authenticate(const Principal& principal) const;
+
+  // True if `caller` has at least `level` on the files of `owner`.
+  bool HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const;
+
+  // Returns ResourceExhausted if a quantity would grow and then exceed its limit: the quota for
+  // active usage, and twice the quota for active usage and trash together.
+  absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
+                          const Usage& trash_change = {}) const;
+
+  // The part of CheckQuota() that limits the inodes of all teams.
+  absl::Status CheckEntryCount(int64_t added_count) const;
+
+  // Returns the quota and the largest growth that it allows.
+  proto::QuotaBalance GetQuotaBalance(TeamId team_id) const;
+
+  // Returns how many more chunks the team may open, or ResourceExhausted if none. The capacity of
+  // its open chunks and its unreferenced bytes may reach twice the quota plus the allowance.
+  absl::StatusOr<int64_t> CountAllocatableChunks(TeamId team_id, const ChunkOverhead& overhead,
+                                                 const proto::AllocateChunks& request) const;
+
+  // Returns the teams that have given `grantee_id` any access.
+  const absl::btree_set<TeamId>& GetGrantors(TeamId grantee_id) const {
+    return grantors_.at(grantee_id);
+  }
+  // Visits the teams whose files `caller` may read.
+  void VisitReadableTeams(TeamId caller, absl::FunctionRef<void(const Team&)> visitor) const;
+  void SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level);
+
+  // `team.name` must be new or empty.
+  TeamId AddTeam(Team team);
+
+  // The team must have no usage. Its id stays valid, because chunks and sessions may refer to it.
+  void RemoveTeam(TeamId team_id);
+
+  // Charges `change` to the inodes at `location`. Released and detached inodes are not charged.
+  void AddUsage(const InodeLocation& location, const Usage& change);
+
+  Teams::Capture CaptureTeams() { return teams_.CaptureElements(); }
+
+ private:
+  Teams teams_;
+  absl::btree_map<std::string, TeamId> ids_by_name_;
+  absl::btree_map<TeamId, absl::btree_set<TeamId>> grantors_;
+  int64_t entry_count_ = 0;
+};
+
+// Returns PermissionDenied unless `caller` is the administrator.
+absl::Status CheckAdministrator(TeamId caller, std::string_view operation);
+
+}  // namespace rackfs::metadata
