@@ -1,3 +1,4 @@
 rackfs_add_module(master
   SUBDIRECTORIES compaction delegation service
   DEPENDS rackfs_control rackfs_metadata rackfs_paxos rackfs_protocol)
+add_subdirectory(restore)

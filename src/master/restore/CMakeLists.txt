@@ -1,0 +1,1 @@
+rackfs_add_module(restore DEPENDS rackfs_cluster_state)
