@@ -15,9 +15,11 @@ inline constexpr FeatureLevel kFeatureLevel1 = 1;
 inline constexpr FeatureLevel kFeatureLevel2 = 2;
 // Release 0.3.0.
 inline constexpr FeatureLevel kFeatureLevel3 = 3;
+// Release 0.4.0.
+inline constexpr FeatureLevel kFeatureLevel4 = 4;
 
 // The highest level that this binary supports, at which a new cluster starts.
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel3;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel4;
 
 // `report` is a heartbeat or a liveness view. Release 0.1.0 reports no level.
 template <typename Report>

@@ -58,6 +58,10 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
     "rackfs.proto.UpdateFile.unchanged_since_version",
 };
 
+const std::initializer_list<const char*> kLevel4FieldNames = {
+    // One name for each line, in alphabetical order.
+};
+
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;
 
 FeatureLevel FindLevel(const LevelMap& levels, const FieldDescriptor* field) {
@@ -69,6 +73,7 @@ struct LevelSchema {
   LevelSchema() {
     for (const char* name : kLevel2FieldNames) AddField(name, kFeatureLevel2);
     for (const char* name : kLevel3FieldNames) AddField(name, kFeatureLevel3);
+    for (const char* name : kLevel4FieldNames) AddField(name, kFeatureLevel4);
     AddEnclosingFields(proto::Command::descriptor());
   }
 
