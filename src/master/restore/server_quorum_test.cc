@@ -7,50 +7,58 @@
 namespace rackfs {
 namespace {
 
-// Server N is in the rack that character N of `racks` names.
-ServerTable CreateServers(std::string_view racks) {
-  ServerTable servers;
-  for (ServerIndex index = 0; index < racks.size(); ++index) {
-    const std::string name = std::to_string(index);
-    servers.PutServer(index, {.name = name, .rack = std::string(1, racks[index]), .host = name});
-  }
-  return servers;
-}
-
 // Bit N of `member_mask` selects server N.
 bool IsQuorum(const ServerTable& servers, uint32_t member_mask) {
   return IsServerQuorum(servers,
                         [&](ServerIndex index) { return (member_mask >> index & 1) != 0; });
 }
 
-TEST(ServerQuorumTest, NeedsAMajorityInEachOfAMajorityOfTheRacks) {
-  const ServerTable servers = CreateServers("aaabbbccc");
-  EXPECT_TRUE(IsQuorum(servers, 0b000'011'011));
-  EXPECT_FALSE(IsQuorum(servers, 0b001'001'111));
+// Server N is in the rack that character N of `racks` names.
+void AddServers(std::string_view racks, ServerTable& servers) {
+  for (ServerIndex index = 0; index < racks.size(); ++index) {
+    const std::string name = std::to_string(index);
+    servers.PutServer(index, {.name = name, .rack = std::string(1, racks[index]), .host = name});
+  }
+}
+
+bool IsQuorum(std::string_view racks, uint32_t member_mask) {
+  ServerTable servers;
+  AddServers(racks, servers);
+  return IsQuorum(servers, member_mask);
+}
+
+TEST(ServerQuorumTest, NeedsMoreThanHalfOfTheVotesOfTheRacks) {
+  EXPECT_TRUE(IsQuorum("aaabbbccc", 0b001'011'011));
+  EXPECT_FALSE(IsQuorum("aaabbbccc", 0b000'011'011));
+  EXPECT_FALSE(IsQuorum("aaaaaabc", 0b00'111111));
 }
 
 TEST(ServerQuorumTest, AnyTwoQuorumsIntersect) {
   for (const std::string_view racks : {"a", "ab", "abcd", "aabbccdd", "aaaaaabc", "aaabbcdde"}) {
-    const ServerTable servers = CreateServers(racks);
     for (uint32_t mask = 0; mask < 1U << racks.size(); ++mask) {
-      EXPECT_FALSE(IsQuorum(servers, mask) && IsQuorum(servers, ~mask)) << racks << " " << mask;
+      EXPECT_FALSE(IsQuorum(racks, mask) && IsQuorum(racks, ~mask)) << racks << " " << mask;
     }
   }
 }
 
 TEST(ServerQuorumTest, ExistsWithoutARackThatHasMostServers) {
-  EXPECT_TRUE(IsQuorum(CreateServers("bcaaaaaa"), 0b11));
+  EXPECT_TRUE(IsQuorum("bcaaaaaa", 0b11));
+}
+
+TEST(ServerQuorumTest, ExistsWithoutOneOfFourRacksAndAnotherServer) {
+  EXPECT_TRUE(IsQuorum("aabbccdd", 0b00'01'11'11));
 }
 
 TEST(ServerQuorumTest, IgnoresDeadAndRemovedServers) {
-  ServerTable servers = CreateServers("abcde");
+  ServerTable servers;
+  AddServers("abcde", servers);
   servers.PutServer(3, {.name = "3", .rack = "d", .is_dead = true});
   servers.PutServer(4, {.name = "4", .rack = "e", .is_removed = true});
   EXPECT_TRUE(IsQuorum(servers, 0b00011));
   EXPECT_FALSE(IsQuorum(servers, 0b11001));
 }
 
-TEST(ServerQuorumTest, EmptyTableHasNoQuorum) { EXPECT_FALSE(IsQuorum(CreateServers(""), ~0U)); }
+TEST(ServerQuorumTest, EmptyTableHasNoQuorum) { EXPECT_FALSE(IsQuorum("", ~0U)); }
 
 }  // namespace
 }  // namespace rackfs
