@@ -5,8 +5,8 @@ import time
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from cluster.test_backup_data import seed_older_backup_of_0_2_0, start_selected_nodes
 from local_cluster import BINARY, MIB
+from test_backup_data import seed_older_backup_of_0_2_0, start_selected_nodes
 from test_recovery_limits import RELEASED_BINARIES
 
 pytestmark = pytest.mark.known_bug
