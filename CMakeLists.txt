@@ -12,13 +12,15 @@ option(RACKFS_BUILD_FUZZERS "Build the libFuzzer programs" OFF)
 
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+  # The cache keys omit the path of the checkout, so all checkouts of a user share their objects.
+  set(CMAKE_CXX_COMPILER_LAUNCHER
+      env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=true ${CCACHE_PROGRAM})
 endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wthread-safety -Wno-missing-field-initializers
                     -fno-omit-frame-pointer)
 # Clang 18 changed the mangling of some templates that Debian's Abseil libraries export.
-add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fclang-abi-compat=17>)
+add_compile_options(-fclang-abi-compat=17)
 add_link_options(-fuse-ld=lld -Wl,--as-needed)
 if(RACKFS_SANITIZERS)
   add_compile_options(-fsanitize=${RACKFS_SANITIZERS} -fno-sanitize-recover=all)
@@ -30,6 +32,7 @@ if(RACKFS_SANITIZERS STREQUAL thread)
 endif()
 
 include(cmake/Dependencies.cmake)
+include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Modules.cmake)
 enable_testing()
 

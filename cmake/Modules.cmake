@@ -16,10 +16,12 @@ function(rackfs_add_module name)
   target_include_directories(rackfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include
                              ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(rackfs_${name} PUBLIC ${module_DEPENDS})
+  rackfs_use_precompiled_headers(rackfs_${name} library)
 
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE rackfs_${name} ${module_TEST_DEPENDS} GTest::gmock_main)
+    rackfs_use_precompiled_headers(${name}_test test)
     set(command ${name}_test)
     if(module_TEST_FILTER)
       list(APPEND command --gtest_filter=${module_TEST_FILTER})
