@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
-  clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
+  ccache clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev
   libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev
   nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev
@@ -24,7 +24,7 @@ for group; do
     package) packages+=(dpkg-dev file) ;;
     package-test) packages+=(g++ git systemd) ;;
     lint)
-      packages+=(ccache clang-format-19 clang-tidy-19 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
+      packages+=(clang-format-19 clang-tidy-22 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
         libcurl4-openssl-dev librados-dev shellcheck spin) ;;
     main-job)
       packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev

@@ -14,4 +14,4 @@ list_files '*.py' ':!tests' |
     xargs -0 /usr/bin/python3 -m mypy --strict --follow-imports=silent
 # The filter drops clang-tidy's count of suppressed warnings in system headers.
 list_files '*.cc' | xargs -0 --max-args=1 --max-procs="$(nproc)" \
-  clang-tidy-19 -p "$build_directory" --quiet 2>&1 | sed '/ warnings\? generated\.$/d'
+  clang-tidy-22 -p "$build_directory" --quiet 2>&1 | sed '/ warnings\? generated\.$/d'
