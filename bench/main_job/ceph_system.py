@@ -4,8 +4,10 @@ These choices favor Ceph: it has no authentication or encryption, acknowledges t
 rack is down, does not scrub, and is told at once that the lost rack is down.
 """
 
+import contextlib
 import math
 import threading
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,6 +26,19 @@ SETTINGS = {
     "osd_recovery_sleep_hdd": "0", "osd_max_backfills": "4",
     # Peering needs two OSD map epochs, and by default the monitor commits one each second.
     "paxos_propose_interval": "0.05", "paxos_min_wait": "0.01"}
+AIO_LIMIT_FILE = Path("/proc/sys/fs/aio-max-nr")
+# The package ceph-osd sets this at the next boot. The kernel's default suffices for 15 OSDs.
+MIN_AIO_LIMIT = 1 << 20
+
+
+@contextlib.contextmanager
+def raise_aio_limit() -> Iterator[None]:
+    previous_limit = AIO_LIMIT_FILE.read_text()
+    AIO_LIMIT_FILE.write_text(str(max(int(previous_limit), MIN_AIO_LIMIT)))
+    try:
+        yield
+    finally:
+        AIO_LIMIT_FILE.write_text(previous_limit)
 
 
 class CephSystem(StorageSystem):

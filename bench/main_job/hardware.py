@@ -45,7 +45,7 @@ class Hardware:
         return [host for host in self.topology.list_hosts() if host.chunkserver_count > 0]
 
     def list_client_hosts(self) -> list[Host]:
-        """Returns one host for each rack, which also runs a master or a monitor."""
+        """Returns the hosts of the masters or the monitor: one in each of the first five racks."""
         return [host for host in self.topology.list_hosts() if host.chunkserver_count == 0]
 
     def get_access_seconds(self, byte_count: int) -> float:

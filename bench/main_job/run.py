@@ -17,11 +17,12 @@ from pathlib import Path
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory)
                 for directory in ("bench", "tests/cluster", "tests/testbed")]
-from ceph_system import CephSystem  # noqa: E402
+from ceph_system import CephSystem, raise_aio_limit  # noqa: E402
 from client_load import ClientLoad  # noqa: E402
 from command_load import CommandLoad, measure_commands  # noqa: E402
 from delay_line import delay_clients  # noqa: E402
 from hardware import EmulatedDisks, Hardware  # noqa: E402
+from load_search import search_highest_rate  # noqa: E402
 from local_cluster import KIB, MIB  # noqa: E402
 from operations import Report, list_violations, summarize_latencies, summarize_shares  # noqa: E402
 from rackfs_system import RackfsSystem  # noqa: E402
@@ -29,7 +30,7 @@ from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
 from shaped_network import ShapedNetwork  # noqa: E402
 from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, MAX_REPAIR_SECONDS,  # noqa: E402
                             TEAM_COUNT, WARM_UP_SECONDS, StorageSystem)
-from topology import APPEND_FRACTION, MEGABIT, Topology  # noqa: E402
+from topology import APPEND_FRACTION, MASTER_COUNT, MEGABIT, Topology  # noqa: E402
 from traffic_meter import TrafficMeter  # noqa: E402
 
 FILE_COUNT = TEAM_COUNT * FILES_PER_TEAM
@@ -40,6 +41,11 @@ CLIENT_LINK_FACTOR = 10
 MIN_SCRUB_PERIOD_SECONDS = 60
 SMALL_APPEND_BYTES = 64 * KIB
 HOT_FILE_BYTES = 256 * MIB
+# The number of a rack is one byte of its hosts' addresses.
+MAX_RACK_COUNT = 250
+# A load with any of these violations is not sustained. Ceph does not promise the second group.
+CLIENT_VIOLATIONS = {"failed operations", "p99"}
+BACKGROUND_VIOLATIONS = {"repair cap", "repair bound", "scrub deadline"}
 
 
 def needs_team_files(arguments: argparse.Namespace) -> bool:
@@ -70,11 +76,13 @@ def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) 
 def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSystem]:
     link_bandwidth = arguments.link_mbit * MEGABIT
     topology = Topology(link_bandwidth, link_bandwidth * UPLINK_FACTORS[arguments.topology],
-                        rack_count=5, chunkserver_counts=(1,) * arguments.servers_per_rack)
+                        arguments.racks, chunkserver_counts=(1,) * arguments.servers_per_rack)
     hardware = Hardware(topology, arguments.disk_mb_per_second * 1e6, arguments.seek_ms / 1e3,
                         arguments.file_system, arguments.disks_per_server)
     disk_bytes = estimate_mean_disk_bytes(hardware, arguments)
     with contextlib.ExitStack() as stack:
+        if name == "ceph":
+            stack.enter_context(raise_aio_limit())
         disks = EmulatedDisks(hardware, Path(stack.enter_context(
             tempfile.TemporaryDirectory(prefix="rackfs-disks-"))))
         stack.callback(disks.run_script, "remove")
@@ -226,13 +234,18 @@ def parse_arguments() -> argparse.Namespace:
         help="lose a rack; one load lasts until it is repaired, and several run as steps")
     add("--degraded-commands", type=int, default=0, metavar="COUNT",
         help="lose a rack under this many concurrent `put` and `cat` commands")
+    add("--search", choices=["fault-free", "degraded"],
+        help="find the highest sustained load of this phase, with a new cluster for each load")
+    add("--search-range", nargs=3, type=int, default=[200, 820, 20],
+        metavar=("MIN", "MAX", "STEP"), help="the loads that --search bisects, in MB/s")
     add("--leader-rack", action="store_true", help="lose the rack of the leader of rackfs")
     add("--step-seconds", type=float, default=30, help="length of a phase or step")
     add("--runs", type=int, default=1, help="runs of each system")
     add("--seed", type=int, default=1, help="seed of the first run")
     add("--file-mib", type=int, default=1152, help="size of each file, a multiple of 4")
     add("--topology", choices=UPLINK_FACTORS, default="A", help="B has oversubscribed uplinks")
-    add("--servers-per-rack", type=int, default=3, help="in each of five racks")
+    add("--racks", type=int, default=5, help="the first five also have a master and clients")
+    add("--servers-per-rack", type=int, default=3, help="in each rack")
     add("--disks-per-server", type=int, default=1, help="in one chunkserver, or each with an OSD")
     add("--client-delay-ms", type=float, default=0,
         help="move the clients out of the racks, to this round-trip time")
@@ -245,7 +258,37 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if "ceph" in arguments.systems and (arguments.leader_rack or arguments.degraded_commands):
         parser.error("--leader-rack and --degraded-commands do not support ceph")
+    if not MASTER_COUNT <= arguments.racks <= MAX_RACK_COUNT:
+        parser.error(f"--racks: expected {MASTER_COUNT} to {MAX_RACK_COUNT}, got {arguments.racks}")
+    min_rate, max_rate, step = arguments.search_range
+    if not 0 < min_rate <= max_rate or step <= 0:
+        parser.error("--search-range: expected 0 < MIN <= MAX and STEP > 0")
+    if arguments.search and any((arguments.fault_free, arguments.degraded,
+                                 arguments.degraded_commands)):
+        parser.error("--search excludes --fault-free, --degraded and --degraded-commands")
     return arguments
+
+
+def run_trial(name: str, seed: int, arguments: argparse.Namespace) -> list[str]:
+    """Prints the report of each phase, and returns the violations of the last one."""
+    random.seed(seed)
+    with run_system(name, arguments) as system:
+        for report in Trial(system, arguments).run_phases():
+            violations = list_violations(report, system.is_scrub_overdue())
+            print(json.dumps({"system": name, **report, "violations": violations}), flush=True)
+    return violations
+
+
+def run_search(name: str, seed: int, arguments: argparse.Namespace) -> None:
+    checked_violations = CLIENT_VIOLATIONS | (set() if name == "ceph" else BACKGROUND_VIOLATIONS)
+
+    def is_sustained(rate: int) -> bool:
+        options = vars(arguments) | {arguments.search.replace("-", "_"): [rate]}
+        return checked_violations.isdisjoint(run_trial(name, seed, argparse.Namespace(**options)))
+
+    min_rate, max_rate, step = arguments.search_range
+    result = search_highest_rate(range(min_rate, max_rate + 1, step), is_sustained)
+    print(json.dumps({"system": name, "phase": f"search {arguments.search}", **result}), flush=True)
 
 
 def main() -> None:
@@ -255,12 +298,10 @@ def main() -> None:
     os.environ["RACKFS_DISABLE_POLLING"] = "1"
     for seed in range(arguments.seed, arguments.seed + arguments.runs):
         for name in arguments.systems:
-            random.seed(seed)
-            with run_system(name, arguments) as system:
-                for report in Trial(system, arguments).run_phases():
-                    violations = list_violations(report, system.is_scrub_overdue())
-                    print(json.dumps({"system": name, **report, "violations": violations}),
-                          flush=True)
+            if arguments.search:
+                run_search(name, seed, arguments)
+            else:
+                run_trial(name, seed, arguments)
 
 
 if __name__ == "__main__":
