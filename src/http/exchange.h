@@ -69,6 +69,8 @@ class Exchange {
                                      std::string_view first_bytes) = 0;
   virtual absl::Status WriteBody(std::string_view bytes) = 0;
   virtual bool HasStartedResponse() const = 0;
+  // True if a write of the response has failed, because the client disconnected or was too slow.
+  virtual bool HasWriteFailed() const = 0;
 
   absl::Status SendResponse(int status_code, const Fields& headers = {},
                             std::string_view body = {}) {

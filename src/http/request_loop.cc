@@ -130,9 +130,10 @@ class ConnectionExchange : public Exchange {
 
   absl::Status WriteBody(std::string_view bytes) override { return WriteResponseBytes({}, bytes); }
   bool HasStartedResponse() const override { return unsent_bytes_.has_value(); }
+  bool HasWriteFailed() const override { return has_write_failed_; }
 
   bool IsResponseComplete() const { return unsent_bytes_ == 0; }
-  bool IsPersistent() const { return is_persistent_; }
+  bool IsPersistent() const { return is_persistent_ && !has_write_failed_; }
 
  private:
   absl::Status SendContinue() {
@@ -180,7 +181,7 @@ class ConnectionExchange : public Exchange {
     if (status.ok()) {
       *unsent_bytes_ -= body_bytes.size();
     } else {
-      is_persistent_ = false;
+      has_write_failed_ = true;
     }
     return status;
   }
@@ -193,6 +194,7 @@ class ConnectionExchange : public Exchange {
   const std::atomic<bool>& allows_keep_alive_;
   bool is_persistent_ = false;
   bool expects_continue_ = false;
+  bool has_write_failed_ = false;
   // Of the request body, unless that is chunked.
   std::optional<uint64_t> unread_bytes_;
   // Of the response body. Set once the response has started.

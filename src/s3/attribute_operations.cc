@@ -56,8 +56,11 @@ absl::Status GetObjectAttributes(Context& context) {
     if (name == "ETag") {
       response.AddText(name, digest.etag);
     } else if (name == "Checksum") {
-      if (digest.checksum)
-        response.AddElement("Checksum").AddObjectChecksum(digest.checksum->RemovePartCount());
+      if (!digest.checksum) continue;
+      // Only this operation omits the part count from a composite checksum.
+      response.AddElement("Checksum")
+          .AddChecksum(digest.checksum->RemovePartCount())
+          .AddText("ChecksumType", GetChecksumTypeName(digest.checksum->IsComposite()));
     } else if (name == "ObjectParts") {
       RETURN_IF_ERROR(AddObjectParts(request, file, response));
     } else if (name == "StorageClass") {

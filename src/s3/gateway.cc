@@ -65,7 +65,8 @@ class Gateway {
     AssignRequestId(exchange);
     const absl::Status status = co_await ServeRequest(exchange);
     latency_.Observe(ToSeconds(std::chrono::steady_clock::now() - start_time));
-    if (!status.ok()) ReportError(exchange, status);
+    // A client may stop reading a response, which is no error of the gateway.
+    if (!status.ok() && !exchange.HasWriteFailed()) ReportError(exchange, status);
   }
 
  private:

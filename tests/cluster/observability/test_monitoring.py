@@ -101,6 +101,17 @@ def test_gateway_counts_requests_and_errors(shared_cluster, metrics_address, exp
         wait_until(lambda: get_metrics(metrics_address)["rackfs_s3_request_seconds_count"] == 2)
 
 
+def test_gateway_counts_no_error_for_an_abandoned_download(shared_cluster, bucket, metrics_address):
+    shared_cluster.write_file(f"/{bucket}/key", generate_bytes(32 * MIB))
+    with Gateway(shared_cluster, "--metrics-listen", metrics_address) as gateway:
+        connection = gateway.start_request("GET", f"/{bucket}/key")
+        assert len(connection.getresponse().read(1)) == 1
+        connection.close()
+
+        wait_until(lambda: get_metrics(metrics_address)["rackfs_s3_request_seconds_count"] == 1)
+        assert not [name for name in get_metrics(metrics_address) if "s3_errors_total" in name]
+
+
 @pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="needs /dev/fuse")
 def test_mount_counts_bytes_and_errors(shared_cluster, directory, tmp_path, metrics_address):
     shared_cluster.write_file(f"{directory}/input", generate_bytes(MIB))

@@ -90,7 +90,7 @@ def test_part_copy_shares_the_chunks_of_its_source(shared_cluster, s3, bucket, o
     assert len({frozenset(extent["chunk_id"] for extent in layout) for layout in layouts}) == 1
 
 
-def test_composite_checksum(s3, bucket):
+def test_composite_checksum(gateway, s3, bucket):
     upload = create_upload(s3, bucket, ChecksumAlgorithm="CRC32")
     parts = upload_parts(s3, upload, CONTENTS)
 
@@ -98,6 +98,10 @@ def test_composite_checksum(s3, bucket):
 
     digests = b"".join(base64.b64decode(encode_crc32(content)) for content in CONTENTS)
     assert response["ChecksumCRC32"] == encode_crc32(digests) + "-3"
+    _, attributes = gateway.send_request("GET", f"/{bucket}/dir/key?attributes",
+                                         headers={"x-amz-object-attributes": "Checksum"})
+    assert f"<ChecksumCRC32>{encode_crc32(digests)}</".encode() in attributes
+    assert b"<ChecksumType>COMPOSITE</" in attributes
 
 
 def test_full_object_checksum_is_verified(gateway, s3, bucket, expect_error):
