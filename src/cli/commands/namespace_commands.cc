@@ -4,6 +4,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/date_argument.h"
 #include "cli/commands/remote_path.h"
 #include "cli/commands/tree_transfer.h"
 #include "cli/output.h"
@@ -11,15 +12,6 @@
 
 namespace rackfs {
 namespace {
-
-absl::StatusOr<absl::Time> ParseDate(const std::string& text) {
-  for (const char* format : {absl::RFC3339_full, "%Y-%m-%d"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, text, &time, nullptr)) return time;
-  }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "invalid date \"%s\"; expected YYYY-MM-DD or a time such as 2030-01-31T12:00:00Z", text));
-}
 
 absl::StatusOr<int64_t> ComputeRetentionEnd(const std::optional<std::string>& date,
                                             const std::optional<Duration>& duration) {
