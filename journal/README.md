@@ -49,6 +49,7 @@ current product.
 
 - [Chunkservers send only heartbeats; the leader pulls the rest](leader-pulls.md)
 - [Deciding when a replica stops counting](chunkserver-state.md)
+- [How the log stores stripes](stripe-table.md)
 - [Copysets without stored state](placement.md)
 - [The scatter width, and the growth of copysets](durability.md)
 - [Scheduling repairs](repair-scheduling.md)

@@ -90,10 +90,12 @@ TEST_F(Level1ApplyTest, MalformedOldFieldInvalidatesTheRequest) {
 TEST(FeatureLevelFieldsTest, EveryNewFieldOfACommandIsListed) {
   constexpr int kRelease010ClientFieldCount = 159;
   constexpr int kRelease020FieldCount = 277;
+  constexpr int kRelease030FieldCount = 323;
   EXPECT_EQ(CountFields(proto::ClientCommand::descriptor(), kFeatureLevel1),
             kRelease010ClientFieldCount);
-  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel2), kRelease020FieldCount)
-      << "add the new field to kLevel3FieldNames";
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel2), kRelease020FieldCount);
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel3), kRelease030FieldCount)
+      << "add the new field to kLevel4FieldNames";
 }
 
 }  // namespace

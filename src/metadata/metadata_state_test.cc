@@ -279,7 +279,8 @@ TEST(MetadataStateDeathTest, ExitsOnUnknownCommandVersion) {
   command.set_format_version(kCommandFormatVersion + 1);
 
   EXPECT_EXIT(MetadataState().Apply(7, command.SerializeAsString()),
-              testing::ExitedWithCode(EXIT_FAILURE), "log_index=7 .* actual_version=4");
+              testing::ExitedWithCode(EXIT_FAILURE),
+              absl::StrFormat("log_index=7 .* actual_version=%d", kCommandFormatVersion + 1));
 }
 
 }  // namespace

@@ -22,6 +22,12 @@ ChunkOverhead ComputeOverhead(const ChunkRecord& record) {
               static_cast<int64_t>(length - std::min(length, record.referenced_bytes))};
 }
 
+void ChangeOverhead(const ChunkOverhead& before, const ChunkOverhead& after, ChunkOverhead& total) {
+  total.chunk_count += after.chunk_count - before.chunk_count;
+  total.open_chunk_count += after.open_chunk_count - before.open_chunk_count;
+  total.unreferenced_bytes += after.unreferenced_bytes - before.unreferenced_bytes;
+}
+
 void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_member) {
   if (is_member) {
     // Slots mostly arrive in ascending order, for which the hint makes insertion O(1).
@@ -53,6 +59,7 @@ ReplicaList ChunkTable::GetReplicas(ChunkId chunk_id) const {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   const ChunkRecord& record = records_[slot];
   ReplicaList replicas(record.first_replicas.begin(), record.first_replicas.end());
+  while (replicas.back().disk_index == kUnusedDiskIndex) replicas.pop_back();
   const ExtraReplicaShard& shard = extra_replicas_.GetPage(slot % kExtraReplicaShardCount);
   if (const auto extra = shard.find(slot); extra != shard.end()) {
     replicas.insert(replicas.end(), extra->second.begin(), extra->second.end());
@@ -80,7 +87,9 @@ ChunkOverhead ChunkTable::GetOverhead(TeamId team_id) const {
 
 int64_t ChunkTable::CountUnreferencedBytes() const {
   int64_t byte_count = 0;
-  for (const auto& [team_id, overhead] : overheads_) byte_count += overhead.unreferenced_bytes;
+  for (const auto& [team_id, overhead] : overheads_) {
+    if (team_id != kStripeOwner) byte_count += overhead.unreferenced_bytes;
+  }
   return byte_count;
 }
 
@@ -145,23 +154,33 @@ void ChunkTable::SealChunk(ChunkId chunk_id) {
   IndexReplicas(slot, /*is_addition=*/true);
 }
 
+void ChunkTable::SetOwner(ChunkId chunk_id, TeamId owner) {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  const ChunkOverhead overhead = ComputeOverhead(records_[slot]);
+  ChangeOverhead(overhead, {}, overheads_[std::exchange(owners_.GetMutable(slot), owner)]);
+  ChangeOverhead({}, overhead, overheads_[owner]);
+}
+
 uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta) {
   RACKFS_CHECK(FindChunk(chunk_id) != nullptr);
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   const ChunkRecord old_record = records_[slot];
-  uint64_t& referenced_bytes = records_.GetMutable(slot).referenced_bytes;
-  RACKFS_CHECK(byte_delta >= 0 || referenced_bytes >= static_cast<uint64_t>(-byte_delta));
-  referenced_bytes += byte_delta;
+  RACKFS_CHECK(byte_delta >= 0 ||
+               old_record.referenced_bytes >= static_cast<uint64_t>(-byte_delta));
+  records_.GetMutable(slot).referenced_bytes += byte_delta;
   ChargeOwner(slot, old_record);
-  return referenced_bytes;
+  return records_[slot].referenced_bytes;
 }
 
 void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
-  RACKFS_CHECK(replicas.size() >= kReplicaCount);
   const ChunkSlot slot = GetChunkSlot(chunk_id);
+  RACKFS_CHECK(replicas.size() >= records_[slot].GetCopyCount());
   IndexReplicas(slot, /*is_addition=*/false);
-  std::copy_n(replicas.begin(), kReplicaCount, records_.GetMutable(slot).first_replicas.begin());
-  SetExtraReplicas(slot, std::span(replicas).subspan(kReplicaCount));
+  auto& first_replicas = records_.GetMutable(slot).first_replicas;
+  const size_t first_count = std::min(replicas.size(), first_replicas.size());
+  first_replicas.fill({.disk_index = kUnusedDiskIndex});
+  std::copy_n(replicas.begin(), first_count, first_replicas.begin());
+  SetExtraReplicas(slot, std::span(replicas).subspan(first_count));
   IndexReplicas(slot, /*is_addition=*/true);
 }
 
@@ -219,11 +238,7 @@ void ChunkTable::ReleaseSlot(ChunkSlot slot) {
 void ChunkTable::ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record) {
   const ChunkOverhead before = ComputeOverhead(old_record);
   const ChunkOverhead after = ComputeOverhead(records_[slot]);
-  if (before == after) return;
-  ChunkOverhead& total = overheads_[owners_[slot]];
-  total.chunk_count += after.chunk_count - before.chunk_count;
-  total.open_chunk_count += after.open_chunk_count - before.open_chunk_count;
-  total.unreferenced_bytes += after.unreferenced_bytes - before.unreferenced_bytes;
+  if (before != after) ChangeOverhead(before, after, overheads_[owners_[slot]]);
 }
 
 void ChunkTable::SetExtraReplicas(ChunkSlot slot, std::span<const Replica> replicas) {

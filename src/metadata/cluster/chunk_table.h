@@ -27,6 +27,12 @@ inline ChunkSlot GetChunkSlot(ChunkId chunk_id) { return static_cast<ChunkSlot>(
 
 inline constexpr uint32_t kMaxEpoch = 255;
 
+// The owner of the parity and vacant members of stripes, for which no team is charged.
+inline constexpr TeamId kStripeOwner = UINT32_MAX;
+
+// Marks an unused entry of ChunkRecord::first_replicas.
+inline constexpr DiskIndex kUnusedDiskIndex = (1 << 24) - 1;
+
 enum class ReplicaState : uint8_t { kGood, kDamaged, kMissing };
 
 struct Replica {
@@ -39,16 +45,20 @@ using DiskList = absl::InlinedVector<DiskIndex, kReplicaCount + 1>;
 
 struct ChunkRecord {
   // The total length of the extents that refer to the chunk, which serves as its reference count.
-  uint64_t referenced_bytes = 0;
+  uint64_t referenced_bytes : 63 = 0;
+  // The copy count is one instead of three, because a committed cold stripe protects the chunk.
+  bool is_single_copy : 1 = false;
   // The low 32 bits of the id of the latest chunk in this slot.
   uint32_t tag = 0;
   uint32_t crc32c = 0;
   uint32_t length : 31 = 0;
   bool is_sealed : 1 = false;
-  // A chunk always lists at least three replicas. In a free slot all three have disk index zero.
+  // A chunk lists at least as many replicas as its copy count; unused entries come last. In a free
+  // slot all three have disk index zero.
   std::array<Replica, kReplicaCount> first_replicas = {};
 
   bool IsFree() const { return first_replicas[0].disk_index == first_replicas[1].disk_index; }
+  size_t GetCopyCount() const { return is_single_copy ? 1 : kReplicaCount; }
 };
 static_assert(sizeof(ChunkRecord) == 32);
 
@@ -79,7 +89,7 @@ struct ChunkOverhead {
 class ChunkTable {
  public:
   using Records = CopyOnWriteArray<ChunkRecord, 1024>;
-  // For each slot, the team that allocated its chunk.
+  // For each slot, the team that allocated its chunk, or kStripeOwner.
   using Owners = CopyOnWriteArray<TeamId, 32768>;
   // The fourth and later replicas, sharded by slot.
   using ExtraReplicaShard = absl::btree_map<ChunkSlot, absl::InlinedVector<Replica, 2>>;
@@ -113,7 +123,7 @@ class ChunkTable {
   // The chunk must exist.
   TeamId GetOwner(ChunkId chunk_id) const { return owners_[GetChunkSlot(chunk_id)]; }
   ChunkOverhead GetOverhead(TeamId team_id) const;
-  // The sum over all teams.
+  // The sum over all teams, which excludes kStripeOwner.
   int64_t CountUnreferencedBytes() const;
 
   // The chunks that list more than three replicas. Each has an entry in one shard.
@@ -129,11 +139,12 @@ class ChunkTable {
   void RemoveChunk(ChunkId chunk_id);
   void SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c);
   void SealChunk(ChunkId chunk_id);
+  void SetOwner(ChunkId chunk_id, TeamId owner);
 
   // Adds `byte_delta` to the referenced bytes and returns the new value.
   uint64_t ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta);
 
-  // `replicas` must name at least three distinct disks.
+  // `replicas` must name distinct disks, at least as many as the copy count.
   void SetReplicas(ChunkId chunk_id, const ReplicaList& replicas);
 
   Records::Capture CaptureRecords() { return records_.CaptureElements(); }

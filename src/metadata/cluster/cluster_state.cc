@@ -20,17 +20,23 @@ void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms,
   latest_time_unix_ms_ = time_unix_ms + static_cast<int64_t>(time_uncertainty_ms);
 }
 
-void ClusterState::EndCommand() {
-  for (const ChunkId chunk_id : collection_candidates_) {
+void ClusterState::EndCommand() { CollectChunks(); }
+
+void ClusterState::CollectChunks() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a dropped stripe appends its members.
+  for (size_t index = 0; index < collection_candidates_.size(); ++index) {
+    const ChunkId chunk_id = collection_candidates_[index];
     const ChunkRecord* record = chunks_.FindChunk(chunk_id);
     if (record == nullptr || !record->is_sealed || record->referenced_bytes != 0) continue;
-    if (backup_holds_.IsHeld(chunk_id) || member_holds_.IsHeld(chunk_id)) {
+    if (backup_holds_.IsHeld(chunk_id) || member_holds_.IsHeld(chunk_id) ||
+        VacateStripeMember(chunk_id)) {
       NotifyChunkChanged(chunk_id);
       continue;
     }
     const uint32_t length = record->length;
     const ReplicaList replicas = chunks_.GetReplicas(chunk_id);
-    const TeamId owner = chunks_.GetOwner(chunk_id);
+    TeamId owner = chunks_.GetOwner(chunk_id);
+    if (owner == kStripeOwner) owner = kAdministratorTeamId;
     unconfirmed_chunks_.erase(chunk_id);
     chunks_.RemoveChunk(chunk_id);
     for (const Replica& replica : replicas) {
@@ -113,6 +119,12 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       restores_.push_back(command.record_restore());
       if (command.record_restore().is_backup()) backup_holds_.FinishBackup(log_index_);
       return absl::OkStatus();
+    case proto::ClusterCommand::kStartStripe:
+      return StartStripe(command.start_stripe());
+    case proto::ClusterCommand::kCommitStripe:
+      return CommitStripe(command.commit_stripe());
+    case proto::ClusterCommand::kRemoveStripe:
+      return RemoveStripe(command.remove_stripe());
     case proto::ClusterCommand::OPERATION_NOT_SET:
       break;
   }
@@ -133,9 +145,7 @@ absl::Status ClusterState::AllocateChunks(SessionId session_id, TeamId owner,
       return absl::UnavailableError(
           absl::StrFormat("session has too many open chunks: limit=%d", kMaxOpenChunksPerSession));
     }
-    std::optional<uint64_t> seed;
-    if (HasFeatureLevel(kFeatureLevel3)) seed = history_id_ + static_cast<uint64_t>(time_unix_ms_);
-    const ChunkId chunk_id = chunks_.CreateChunk(*disks, epoch_, owner, seed);
+    const ChunkId chunk_id = CreateChunk(*disks, owner);
     session_chunks.insert(chunk_id);
     open_chunks_[chunk_id] = session_id;
     proto::AllocatedChunk& chunk = *response.add_chunks();
@@ -264,6 +274,10 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   }
   // Without RecordRestore, the state is taken to come from a backup.
   if (!HasFeatureLevel(kFeatureLevel3)) backup_holds_.FinishBackup(log_index_);
+  // The lost history may have committed these stripes, so the deletions are cancelled below.
+  while (!stripes_.GetPendingStripeIds().empty())
+    DropStripe(*stripes_.GetPendingStripeIds().begin());
+  CollectChunks();
   repair_tasks_.clear();
   repair_targets_.clear();
   CancelRestoredDeletions();
@@ -281,6 +295,12 @@ absl::Status ClusterState::CheckNotFrozen() const {
   return absl::UnavailableError(absl::StrFormat("the cluster is frozen: %s", freeze_reason_));
 }
 
+ChunkId ClusterState::CreateChunk(std::span<const DiskIndex> disks, TeamId owner) {
+  std::optional<uint64_t> seed;
+  if (HasFeatureLevel(kFeatureLevel3)) seed = history_id_ + static_cast<uint64_t>(time_unix_ms_);
+  return chunks_.CreateChunk(disks, epoch_, owner, seed);
+}
+
 bool ClusterState::IsOpenChunkOfSession(SessionId session_id, ChunkId chunk_id) const {
   const auto chunk = open_chunks_.find(chunk_id);
   return chunk != open_chunks_.end() && chunk->second == session_id;
@@ -288,7 +308,11 @@ bool ClusterState::IsOpenChunkOfSession(SessionId session_id, ChunkId chunk_id) 
 
 void ClusterState::SealChunk(ChunkId chunk_id) {
   const auto chunk = open_chunks_.find(chunk_id);
-  if (chunk == open_chunks_.end()) return;
+  if (chunk == open_chunks_.end()) {
+    const Stripe* stripe = stripes_.FindPendingStripe(chunk_id);
+    if (stripe != nullptr && !chunks_.FindChunk(chunk_id)->is_sealed) DropStripe(stripe->stripe_id);
+    return;
+  }
   const auto session = session_chunks_.find(chunk->second);
   session->second.erase(chunk_id);
   if (session->second.empty()) session_chunks_.erase(session);

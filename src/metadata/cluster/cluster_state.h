@@ -17,6 +17,7 @@
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/deletion_ledger.h"
 #include "metadata/cluster/server_table.h"
+#include "metadata/cluster/stripe_table.h"
 #include "paxos/state_machine.h"
 #include "proto/cluster.pb.h"
 #include "proto/master.pb.h"
@@ -49,11 +50,12 @@ class ClusterObserver {
   virtual void OnDeletionScheduled(DiskIndex disk_index) = 0;
 };
 
-// The replicated state below the namespace: servers, chunks, repair tasks and pending deletions. It
-// is deterministic and I/O-free, and enforces the rules under which a replica may be deleted.
+// The replicated state below the namespace: servers, chunks, stripes, repair tasks and pending
+// deletions. It is deterministic and I/O-free, and enforces the rules under which a replica may be
+// deleted.
 //
-// A sealed chunk without references or a backup hold is removed at the end of the command, and the
-// deletion of its replicas is scheduled.
+// A sealed chunk without references, a hold or a stripe is removed at the end of the command, and
+// the deletion of its replicas is scheduled.
 class ClusterState {
  public:
   // Bracket every command of the log, including those of clients.
@@ -92,6 +94,9 @@ class ClusterState {
   // References are counted in bytes, so splitting or merging extents changes nothing.
   void AddReference(ChunkId chunk_id, uint64_t byte_count);
   void RemoveReference(ChunkId chunk_id, uint64_t byte_count);
+  // Returns an upper bound of the chunks that EndCommand() removes because `chunk_id` has lost its
+  // last reference.
+  size_t CountCollectedChunks(ChunkId chunk_id) const;
 
   const BackupHolds& GetBackupHolds() const { return backup_holds_; }
   void ReleaseBackupHold(ChunkId chunk_id);
@@ -112,6 +117,10 @@ class ClusterState {
 
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
+  const StripeTable& GetStripes() const { return stripes_; }
+
+  // True if StartStripe accepts `chunk_id` as a data member. It may have parity already.
+  bool IsEncodable(ChunkId chunk_id) const;
 
   // Zero until InitializeCluster has been applied.
   uint64_t GetHistoryId() const { return history_id_; }
@@ -193,6 +202,19 @@ class ClusterState {
   absl::Status DeleteOrphans(const proto::DeleteOrphans& command);
   absl::Status CompleteDeletions(const proto::CompleteDeletions& command);
 
+  absl::Status StartStripe(const proto::StartStripe& command);
+  absl::Status CommitStripe(const proto::CommitStripe& command);
+  absl::Status RemoveStripe(const proto::RemoveStripe& command);
+  // These two change stripes_, and register or delete the staging replicas.
+  void AddStripe(Stripe stripe);
+  Stripe ExtractStripe(StripeId stripe_id);
+  std::vector<std::pair<ChunkId, DiskIndex>> ListStagingReplicas(const Stripe& stripe) const;
+  // Aborts or removes the stripe, and makes its members collection candidates.
+  void DropStripe(StripeId stripe_id);
+  // `chunk_id` has no reference and no hold. Drops each of its stripes in which all data members
+  // are now vacant. Returns false if the chunk was in no stripe.
+  bool VacateStripeMember(ChunkId chunk_id);
+
   absl::StatusOr<DiskIndex> ResolveDisk(DiskId disk_id) const;
   absl::StatusOr<ServerIndex> ResolveServer(const std::string& name) const;
 
@@ -201,7 +223,10 @@ class ClusterState {
   std::optional<std::array<DiskIndex, kReplicaCount>> ResolveSafeDisks(
       const google::protobuf::RepeatedField<uint64_t>& disk_ids) const;
 
+  ChunkId CreateChunk(std::span<const DiskIndex> disks, TeamId owner);
+  void CollectChunks();
   bool IsOpenChunkOfSession(SessionId session_id, ChunkId chunk_id) const;
+  // Seals an open chunk, and aborts the stripe of a pending parity member.
   void SealChunk(ChunkId chunk_id);
   void SealChunksOnDisk(DiskIndex disk_index);
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
@@ -229,6 +254,7 @@ class ClusterState {
   proto::BackgroundPolicy background_policy_;
   ServerTable servers_;
   ChunkTable chunks_;
+  StripeTable stripes_;
   absl::btree_map<ChunkId, SessionId> open_chunks_;
   absl::btree_set<ChunkId> unconfirmed_chunks_;
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;

@@ -8,10 +8,9 @@
 namespace rackfs {
 namespace {
 
-// Replica::disk_index has 24 bits.
-constexpr size_t kMaxDiskCount = size_t{1} << 24;
+constexpr size_t kMaxDiskCount = kUnusedDiskIndex;
 
-// Returns the disks with replicas that `command` would move to another rack.
+// Returns the disks with replicas that `command` would move to another rack or zone.
 std::vector<DiskIndex> ListRackChanges(const ServerTable& servers, const ChunkTable& chunks,
                                        const proto::RegisterServer& command) {
   std::vector<DiskIndex> disks;
@@ -21,7 +20,8 @@ std::vector<DiskIndex> ListRackChanges(const ServerTable& servers, const ChunkTa
     if (const auto index = servers.FindDisk(disk.disk_id())) disks.push_back(*index);
   }
   std::erase_if(disks, [&](DiskIndex disk) {
-    return servers.GetServerOfDisk(disk).rack == command.rack() ||
+    const ServerRecord& server = servers.GetServerOfDisk(disk);
+    return (server.rack == command.rack() && server.zone == command.zone()) ||
            chunks.GetInventory(disk).slots.empty();
   });
   return disks;
@@ -138,7 +138,8 @@ absl::Status ClusterState::RegisterServer(const proto::RegisterServer& command) 
                 .boot_id = command.boot_id(),
                 .registration_log_index = log_index_,
                 .maintenance_until_unix_ms =
-                    known_index ? servers_.GetServer(server_index).maintenance_until_unix_ms : 0});
+                    known_index ? servers_.GetServer(server_index).maintenance_until_unix_ms : 0,
+                .zone = command.zone()});
 
   for (const DiskIndex disk_index : std::vector(servers_.GetServer(server_index).disks)) {
     SealChunksOnDisk(disk_index);

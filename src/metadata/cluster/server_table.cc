@@ -37,6 +37,8 @@ void ServerTable::PutServer(ServerIndex index, ServerRecord server) {
   } else if (FindServer(server.name) == index) {
     server_indexes_.erase(server.name);
   }
+  const std::pair zone_key(server.zone, server.zone.empty() ? server.rack : "");
+  server.zone_index = zone_indexes_.try_emplace(zone_key, zone_indexes_.size()).first->second;
   server.rack_index = rack_indexes_.try_emplace(server.rack, rack_indexes_.size()).first->second;
   server.host_index = host_indexes_.try_emplace(server.host, host_indexes_.size()).first->second;
   server.disks = servers_[index].disks;

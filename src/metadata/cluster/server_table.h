@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -15,9 +16,10 @@
 namespace rackfs {
 
 // Dense indexes, assigned in order of first registration and never reused. Server and disk indexes
-// are replicated; rack and host indexes are local to one ServerTable.
+// are replicated; zone, rack and host indexes are local to one ServerTable.
 using ServerIndex = uint32_t;
 using DiskIndex = uint32_t;
+using ZoneIndex = uint32_t;
 using RackIndex = uint32_t;
 using HostIndex = uint32_t;
 
@@ -32,9 +34,13 @@ struct ServerRecord {
   bool is_dead = false;
   // A removed server has no name in the index and holds no replicas.
   bool is_removed = false;
+  // Empty if the topology names none, and below feature level 4.
+  std::string zone;
 
   // Derived from the fields above and from the disk records.
   RackIndex rack_index = 0;
+  // Each rack without a zone counts as a zone of its own.
+  ZoneIndex zone_index = 0;
   HostIndex host_index = 0;
   std::vector<DiskIndex> disks;
 };
@@ -71,7 +77,7 @@ struct DiskRecord {
   // Its inventory has been compared with the chunk table since the latest registration.
   bool is_reconciled = false;
   bool is_draining = false;
-  // It has moved to another rack with replicas, which may share that rack with others.
+  // It has moved to another rack or zone with replicas, which may share that with others.
   bool has_changed_rack = false;
   ScrubProgress scrub;
 };
@@ -84,6 +90,7 @@ class ServerTable {
 
   size_t GetServerCount() const { return servers_.GetSize(); }
   size_t GetDiskCount() const { return disks_.GetSize(); }
+  size_t GetZoneCount() const { return zone_indexes_.size(); }
   size_t GetRackCount() const { return rack_indexes_.size(); }
   size_t GetHostCount() const { return host_indexes_.size(); }
 
@@ -116,6 +123,8 @@ class ServerTable {
   Disks disks_;
   absl::flat_hash_map<std::string, ServerIndex> server_indexes_;
   absl::flat_hash_map<DiskId, DiskIndex> disk_indexes_;
+  // The key is the zone and, if that is empty, the rack.
+  absl::flat_hash_map<std::pair<std::string, std::string>, ZoneIndex> zone_indexes_;
   absl::flat_hash_map<std::string, RackIndex> rack_indexes_;
   absl::flat_hash_map<std::string, HostIndex> host_indexes_;
 };

@@ -32,6 +32,14 @@ bool AreReplicasValid(std::span<const Replica> replicas, size_t disk_count) {
   return true;
 }
 
+bool IsChunkValid(const ChunkRecord& chunk, size_t disk_count) {
+  std::span<const Replica> replicas = chunk.first_replicas;
+  while (replicas.size() > chunk.GetCopyCount() && replicas.back().disk_index == kUnusedDiskIndex) {
+    replicas = replicas.first(replicas.size() - 1);
+  }
+  return chunk.tag != 0 && AreReplicasValid(replicas, disk_count);
+}
+
 absl::Status LoadServersAndDisks(const Record& record, ServerTable& servers) {
   for (const Record::Server& server : record.servers()) {
     servers.PutServer(servers.GetServerCount(),
@@ -43,7 +51,8 @@ absl::Status LoadServersAndDisks(const Record& record, ServerTable& servers) {
                        .registration_log_index = server.registration_log_index(),
                        .maintenance_until_unix_ms = server.maintenance_until_unix_ms(),
                        .is_dead = server.is_dead(),
-                       .is_removed = server.is_removed()});
+                       .is_removed = server.is_removed(),
+                       .zone = server.zone()});
   }
   for (const Record::Disk& disk : record.disks()) {
     if (disk.server_index() >= servers.GetServerCount() || servers.FindDisk(disk.disk_id())) {
@@ -68,17 +77,15 @@ absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chu
   if (record.chunk_words_size() % kWordsPerChunk != 0) return MakeMalformedError("chunk array");
   for (int index = 0; index < record.chunk_words_size(); index += kWordsPerChunk) {
     const uint32_t* words = record.chunk_words().data() + index;
-    const ChunkRecord chunk = {.referenced_bytes = uint64_t{words[1]} << 32 | words[0],
+    const ChunkRecord chunk = {.referenced_bytes = uint64_t{words[1] & 0x7fffffff} << 32 | words[0],
+                               .is_single_copy = words[1] >> 31 != 0,
                                .tag = words[2],
                                .crc32c = words[3],
                                .length = words[4] & 0x7fffffff,
                                .is_sealed = words[4] >> 31 != 0,
                                .first_replicas = {DecodeReplica(words[5]), DecodeReplica(words[6]),
                                                   DecodeReplica(words[7])}};
-    if (!chunk.IsFree() &&
-        (chunk.tag == 0 || !AreReplicasValid(chunk.first_replicas, disk_count))) {
-      return MakeMalformedError("chunk");
-    }
+    if (!chunk.IsFree() && !IsChunkValid(chunk, disk_count)) return MakeMalformedError("chunk");
     chunks.LoadRecord(chunk.IsFree() ? ChunkRecord{.tag = chunk.tag} : chunk);
   }
   for (const TeamId owner : record.chunk_owners()) {
@@ -90,11 +97,68 @@ absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chu
     if (!chunks.IsSlotUsed(extra.slot())) return MakeMalformedError("replica list");
     const ChunkId chunk_id = chunks.GetChunkId(extra.slot());
     ReplicaList replicas = chunks.GetReplicas(chunk_id);
+    if (replicas.size() < kReplicaCount) return MakeMalformedError("replica list");
     for (const uint32_t word : extra.replicas()) replicas.push_back(DecodeReplica(word));
     if (!AreReplicasValid(replicas, disk_count)) return MakeMalformedError("replica list");
     chunks.SetExtraReplicas(extra.slot(), std::span(replicas).subspan(kReplicaCount));
   }
   return absl::OkStatus();
+}
+
+bool AreMembersValid(const Stripe& stripe, const ChunkTable& chunks, const StripeTable& stripes) {
+  absl::btree_set<ChunkId> chunk_ids;
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    const Stripe* other_stripe = stripe.IsPending()
+                                     ? stripes.FindPendingStripe(chunk_id)
+                                     : stripes.FindCommittedStripe(chunk_id, stripe.storage_class);
+    if (chunks.FindChunk(chunk_id) == nullptr || other_stripe != nullptr ||
+        !chunk_ids.insert(chunk_id).second) {
+      return false;
+    }
+  }
+  uint32_t max_length = 0;
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+    const ChunkRecord& chunk = *chunks.FindChunk(chunk_id);
+    if (!chunk.is_sealed) return false;
+    max_length = std::max<uint32_t>(max_length, chunk.length);
+  }
+  return std::ranges::all_of(stripe.GetParityChunkIds(), [&](ChunkId chunk_id) {
+    const ChunkRecord& chunk = *chunks.FindChunk(chunk_id);
+    return chunks.GetOwner(chunk_id) == kStripeOwner && chunk.is_sealed != stripe.IsPending() &&
+           chunk.length == (stripe.IsPending() ? 0 : max_length);
+  });
+}
+
+absl::StatusOr<Stripe> DecodeStripe(const proto::StripeRecord& record, const ChunkTable& chunks,
+                                    const StripeTable& stripes) {
+  absl::StatusOr<Stripe> stripe =
+      MakeStripe(record.stripe_id(), record.code(), record.data_chunk_ids_size(),
+                 record.parity_chunk_ids_size());
+  if (!stripe.ok()) return MakeMalformedError("stripe code");
+  stripe->chunk_ids.assign(record.data_chunk_ids().begin(), record.data_chunk_ids().end());
+  stripe->chunk_ids.insert(stripe->chunk_ids.end(), record.parity_chunk_ids().begin(),
+                           record.parity_chunk_ids().end());
+  stripe->commit_log_index = record.commit_log_index();
+  if (record.has_vacancy_unix_ms()) stripe->vacancy_unix_ms = record.vacancy_unix_ms();
+  stripe->staging_disk_ids.assign(record.staging_disk_ids().begin(),
+                                  record.staging_disk_ids().end());
+  if (record.stripe_id() == 0 || stripes.FindStripe(record.stripe_id()) != nullptr ||
+      stripe->staging_disk_ids.size() != (stripe->IsPending() ? stripe->parity_count : 0) ||
+      !AreMembersValid(*stripe, chunks, stripes)) {
+    return MakeMalformedError("stripe");
+  }
+  return stripe;
+}
+
+bool AreCopyCountsValid(const ChunkTable& chunks, const StripeTable& stripes) {
+  for (ChunkSlot slot = 0; slot < chunks.GetRecords().GetSize(); ++slot) {
+    if (chunks.GetRecords()[slot].is_single_copy &&
+        stripes.FindCommittedStripe(chunks.GetChunkId(slot), proto::STORAGE_CLASS_COLD) ==
+            nullptr) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -155,6 +219,10 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
   for (const Record::BackupHold& hold : record.member_holds()) {
     member_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
   }
+  for (const proto::StripeRecord& stripe_record : record.stripes()) {
+    ASSIGN_OR_RETURN(Stripe stripe, DecodeStripe(stripe_record, chunks_, stripes_));
+    AddStripe(std::move(stripe));
+  }
   return absl::OkStatus();
 }
 
@@ -178,6 +246,7 @@ void ClusterState::ChargeLoadedDeletions() {
 absl::Status ClusterState::FinishLoading() {
   if (chunks_.GetOwnerCount() != chunks_.GetRecords().GetSize())
     return MakeMalformedError("list of chunk owners");
+  if (!AreCopyCountsValid(chunks_, stripes_)) return MakeMalformedError("copy count");
   chunks_.BuildInventories(servers_.GetDiskCount());
   ChargeLoadedDeletions();
   if (!HasFeatureLevel(kFeatureLevel3)) {
@@ -190,7 +259,11 @@ absl::Status ClusterState::FinishLoading() {
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     open_replica_count += chunks_.GetInventory(index).open_slots.size();
   }
-  if (open_replica_count == open_chunks_.size() * kReplicaCount) return absl::OkStatus();
+  size_t unsealed_chunk_count = open_chunks_.size();
+  for (const StripeId stripe_id : stripes_.GetPendingStripeIds()) {
+    unsealed_chunk_count += stripes_.FindStripe(stripe_id)->parity_count;
+  }
+  if (open_replica_count == unsealed_chunk_count * kReplicaCount) return absl::OkStatus();
   return MakeMalformedError("list of open chunks");
 }
 

@@ -19,6 +19,7 @@ void EncodeServer(const ServerRecord& server, Record::Server& output) {
   output.set_maintenance_until_unix_ms(server.maintenance_until_unix_ms);
   output.set_is_dead(server.is_dead);
   output.set_is_removed(server.is_removed);
+  output.set_zone(server.zone);
 }
 
 void EncodeDisk(const DiskRecord& disk, Record::Disk& output) {
@@ -42,7 +43,8 @@ uint32_t EncodeReplica(Replica replica) {
 
 void EncodeChunk(const ChunkRecord& chunk, Record& output) {
   output.add_chunk_words(static_cast<uint32_t>(chunk.referenced_bytes));
-  output.add_chunk_words(chunk.referenced_bytes >> 32);
+  output.add_chunk_words(static_cast<uint32_t>(chunk.is_single_copy) << 31 |
+                         chunk.referenced_bytes >> 32);
   output.add_chunk_words(chunk.tag);
   output.add_chunk_words(chunk.crc32c);
   output.add_chunk_words(static_cast<uint32_t>(chunk.is_sealed) << 31 | chunk.length);
@@ -53,6 +55,20 @@ void EncodeHold(ChunkId chunk_id, BackupHolds::Hold hold, Record::BackupHold& ou
   output.set_chunk_id(chunk_id);
   output.set_log_index(hold.log_index);
   output.set_backup_unix_ms(hold.backup_unix_ms);
+}
+
+void EncodeStripe(const Stripe& stripe, proto::StripeRecord& output) {
+  output.set_stripe_id(stripe.stripe_id);
+  proto::StripeCode& code = *output.mutable_code();
+  code.set_storage_class(stripe.storage_class);
+  code.set_matrix(stripe.matrix);
+  code.set_data_position_count(stripe.data_position_count);
+  code.set_max_members_per_rack(stripe.max_members_per_rack);
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) output.add_data_chunk_ids(chunk_id);
+  for (const ChunkId chunk_id : stripe.GetParityChunkIds()) output.add_parity_chunk_ids(chunk_id);
+  output.set_commit_log_index(stripe.commit_log_index);
+  if (stripe.vacancy_unix_ms) output.set_vacancy_unix_ms(*stripe.vacancy_unix_ms);
+  for (const DiskId disk_id : stripe.staging_disk_ids) output.add_staging_disk_ids(disk_id);
 }
 
 // Reads a sequence of sections. A section encodes one element per call and returns false at its
@@ -188,6 +204,10 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
                   [](const auto& entry, Record& record) {
                     EncodeHold(entry.first, entry.second, *record.add_member_holds());
                   });
+  reader->AddPages(kLargeElementBatchSize, stripes_.CaptureShards(),
+                   [](size_t /*shard_index*/, const auto& entry, Record& record) {
+                     EncodeStripe(entry.second, *record.add_stripes());
+                   });
   return reader;
 }
 

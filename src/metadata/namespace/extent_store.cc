@@ -152,7 +152,8 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
       if (extent.IsHole()) continue;
       cluster_.RemoveReference(extent.GetChunkId(), extent.GetLength());
       if (cluster_.GetChunks().FindChunk(extent.GetChunkId())->referenced_bytes == 0) {
-        budget -= kChunkRemovalCost;
+        budget -= kChunkRemovalCost *
+                  static_cast<int64_t>(cluster_.CountCollectedChunks(extent.GetChunkId()));
       }
     }
     budget -= std::ssize(segment.extents);

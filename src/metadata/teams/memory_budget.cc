@@ -106,6 +106,14 @@ int64_t GetReceivedBytes(const Tables& tables, TeamId caller, TeamId owner,
   return tables.inodes[source->slot].GetUsage().memory_bytes;
 }
 
+// From feature level 4 on, a chunk is charged for its stripe entries from its allocation, so that
+// encoding puts no team over its budget.
+int64_t GetChunkBytes(const ClusterState& cluster) {
+  // The member list, the index by slot, and a 64th of a stripe record and of two parity members.
+  constexpr int64_t kStripeMemberBytes = 20;
+  return kChunkBytes + (cluster.HasFeatureLevel(kFeatureLevel4) ? kStripeMemberBytes : 0);
+}
+
 }  // namespace
 
 int64_t MemoryBudget::GetClusterBytes() const {
@@ -115,7 +123,8 @@ int64_t MemoryBudget::GetClusterBytes() const {
   return kRemovedTeamBytes * removed_team_count + tables_.inode_memory.GetTotalBytes() +
          tables_.extents.GetMemory().GetTotalBytes() +
          tables_.sessions.GetMemory().GetTotalBytes() +
-         kChunkBytes * (chunk_count + std::ssize(tables_.cluster.GetOpenChunks()));
+         GetChunkBytes(tables_.cluster) *
+             (chunk_count + std::ssize(tables_.cluster.GetOpenChunks()));
 }
 
 int64_t MemoryBudget::GetTeamBytes(TeamId team_id) const {
@@ -123,7 +132,7 @@ int64_t MemoryBudget::GetTeamBytes(TeamId team_id) const {
   return tables_.inode_memory.GetTeamBytes(team_id) +
          tables_.extents.GetMemory().GetTeamBytes(team_id) +
          tables_.sessions.GetMemory().GetTeamBytes(team_id) +
-         kChunkBytes * (chunks.chunk_count + chunks.open_chunk_count);
+         GetChunkBytes(tables_.cluster) * (chunks.chunk_count + chunks.open_chunk_count);
 }
 
 int64_t MemoryBudget::GetHeadroom(TeamId team_id) const {

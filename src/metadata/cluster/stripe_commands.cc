@@ -1,0 +1,224 @@
+// The commands of ClusterState that create and remove stripes.
+#include <algorithm>
+
+#include "common/status.h"
+#include "metadata/cluster/cluster_state.h"
+
+namespace rackfs {
+namespace {
+
+// Checks that every chunk that has parity of `storage_class` and references still has it after a
+// stripe of `data_chunk_ids` has been committed.
+absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass storage_class,
+                                 const absl::btree_set<ChunkId>& data_chunk_ids) {
+  absl::btree_set<StripeId> checked_stripe_ids;
+  for (const ChunkId chunk_id : data_chunk_ids) {
+    const Stripe* stripe = state.GetStripes().FindCommittedStripe(chunk_id, storage_class);
+    if (stripe == nullptr || !checked_stripe_ids.insert(stripe->stripe_id).second) continue;
+    for (const ChunkId member_id : stripe->GetDataChunkIds()) {
+      if (state.GetChunks().FindChunk(member_id)->referenced_bytes != 0 &&
+          !data_chunk_ids.contains(member_id)) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "new stripe omits a referenced member of one that it replaces: replaced_stripe_id=%d "
+            "chunk_id=%016x",
+            stripe->stripe_id, member_id));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateDataMembers(const ClusterState& state, const proto::StartStripe& command) {
+  absl::btree_set<ChunkId> data_chunk_ids;
+  for (const ChunkId chunk_id : command.data_chunk_ids()) {
+    if (!state.IsEncodable(chunk_id) || !data_chunk_ids.insert(chunk_id).second) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "data member is repeated or cannot be encoded: chunk_id=%016x", chunk_id));
+    }
+  }
+  return ValidateReplacement(state, command.code().storage_class(), data_chunk_ids);
+}
+
+// Returns the replicas that the parity member `chunk_id` has after the commit.
+absl::StatusOr<ReplicaList> ResolveParityReplicas(const ClusterState& state, ChunkId chunk_id,
+                                                  const proto::CommitStripe::Parity& parity) {
+  ReplicaList replicas = state.GetChunks().GetReplicas(chunk_id);
+  int stored_count = 0;
+  for (Replica& replica : replicas) {
+    const DiskId disk_id = state.GetServers().GetDisk(replica.disk_index).disk_id;
+    if (std::ranges::count(parity.stored_disk_ids(), disk_id) == 0) {
+      replica.state = ReplicaState::kMissing;
+    } else {
+      ++stored_count;
+    }
+  }
+  if (stored_count > 0 && stored_count == parity.stored_disk_ids_size()) return replicas;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "stored_disk_ids must be a non-empty subset of the placement: chunk_id=%016x", chunk_id));
+}
+
+}  // namespace
+
+bool ClusterState::IsEncodable(ChunkId chunk_id) const {
+  const ChunkRecord* record = chunks_.FindChunk(chunk_id);
+  return record != nullptr && record->is_sealed && record->length > 0 &&
+         chunks_.GetOwner(chunk_id) != kStripeOwner && !unconfirmed_chunks_.contains(chunk_id) &&
+         stripes_.FindPendingStripe(chunk_id) == nullptr;
+}
+
+size_t ClusterState::CountCollectedChunks(ChunkId chunk_id) const {
+  size_t chunk_count = 1;
+  for (const StripeId stripe_id : stripes_.ListStripesOfChunk(chunk_id)) {
+    const Stripe& stripe = *stripes_.FindStripe(stripe_id);
+    const bool is_referenced = std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId id) {
+      return chunks_.FindChunk(id)->referenced_bytes != 0;
+    });
+    if (!is_referenced) chunk_count += stripe.chunk_ids.size() - 1;
+  }
+  return chunk_count;
+}
+
+absl::Status ClusterState::StartStripe(const proto::StartStripe& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  ASSIGN_OR_RETURN(Stripe stripe,
+                   MakeStripe(log_index_, command.code(), command.data_chunk_ids_size(),
+                              command.parity_placements_size()));
+  if (stripe.storage_class != proto::STORAGE_CLASS_STANDARD) {
+    return absl::UnimplementedError("only stripes of the standard class can be created");
+  }
+  RETURN_IF_ERROR(ValidateDataMembers(*this, command));
+  std::vector<std::array<DiskIndex, kReplicaCount>> parity_disks;
+  for (const proto::StartStripe::ParityPlacement& placement : command.parity_placements()) {
+    const auto disks = ResolveSafeDisks(placement.disk_ids());
+    if (!disks) return absl::UnavailableError("the disks chosen for parity are no longer writable");
+    parity_disks.push_back(*disks);
+    const DiskId staging_disk_id = placement.staging_disk_id();
+    if (staging_disk_id != 0) RETURN_IF_ERROR(ResolveDisk(staging_disk_id).status());
+    stripe.staging_disk_ids.push_back(staging_disk_id);
+  }
+
+  stripe.chunk_ids.assign(command.data_chunk_ids().begin(), command.data_chunk_ids().end());
+  for (const auto& disks : parity_disks)
+    stripe.chunk_ids.push_back(CreateChunk(disks, kStripeOwner));
+  AddStripe(std::move(stripe));
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  const Stripe* pending_stripe = stripes_.FindStripe(command.stripe_id());
+  if (pending_stripe == nullptr) {
+    return absl::NotFoundError(
+        absl::StrFormat("stripe is unknown or was aborted: stripe_id=%d", command.stripe_id()));
+  }
+  if (!pending_stripe->IsPending()) return absl::OkStatus();
+  if (command.parities_size() != pending_stripe->parity_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "parity count mismatch: stripe_id=%d expected_count=%d actual_count=%d",
+        command.stripe_id(), pending_stripe->parity_count, command.parities_size()));
+  }
+  std::vector<ReplicaList> parity_replicas(command.parities_size());
+  for (int index = 0; index < command.parities_size(); ++index) {
+    ASSIGN_OR_RETURN(parity_replicas[index],
+                     ResolveParityReplicas(*this, pending_stripe->GetParityChunkIds()[index],
+                                           command.parities(index)));
+  }
+
+  Stripe stripe = ExtractStripe(command.stripe_id());
+  uint32_t parity_length = 0;
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+    parity_length = std::max<uint32_t>(parity_length, chunks_.FindChunk(chunk_id)->length);
+    const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
+    if (replaced_stripe == nullptr) continue;
+    for (const ChunkId member_id : replaced_stripe->chunk_ids) {
+      if (command.holds_replaced_members() && chunks_.GetOwner(member_id) == kStripeOwner) {
+        HoldChunkForBackup(member_id);
+      }
+    }
+    DropStripe(replaced_stripe->stripe_id);
+  }
+  for (int index = 0; index < command.parities_size(); ++index) {
+    const ChunkId chunk_id = stripe.GetParityChunkIds()[index];
+    chunks_.SetCommittedPrefix(chunk_id, parity_length, command.parities(index).crc32c());
+    chunks_.SetReplicas(chunk_id, parity_replicas[index]);
+    chunks_.SealChunk(chunk_id);
+  }
+  for (const ChunkId chunk_id : stripe.chunk_ids) NotifyChunkChanged(chunk_id);
+  stripe.commit_log_index = log_index_;
+  AddStripe(std::move(stripe));
+  return absl::OkStatus();
+}
+
+absl::Status ClusterState::RemoveStripe(const proto::RemoveStripe& command) {
+  RETURN_IF_ERROR(CheckNotFrozen());
+  const Stripe* stripe = stripes_.FindStripe(command.stripe_id());
+  if (stripe == nullptr) return absl::OkStatus();
+  for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
+    if (chunks_.FindChunk(chunk_id)->is_single_copy &&
+        stripe == stripes_.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "a chunk with one copy depends on the stripe: stripe_id=%d chunk_id=%016x",
+          command.stripe_id(), chunk_id));
+    }
+  }
+  DropStripe(command.stripe_id());
+  return absl::OkStatus();
+}
+
+void ClusterState::AddStripe(Stripe stripe) {
+  for (const auto& replica : ListStagingReplicas(stripe)) repair_targets_.insert(replica);
+  stripes_.AddStripe(std::move(stripe));
+}
+
+Stripe ClusterState::ExtractStripe(StripeId stripe_id) {
+  Stripe stripe = stripes_.ExtractStripe(stripe_id);
+  for (const auto& [chunk_id, disk_index] : ListStagingReplicas(stripe)) {
+    repair_targets_.erase({chunk_id, disk_index});
+    if (!servers_.GetServerOfDisk(disk_index).is_removed) ScheduleDeletion(chunk_id, disk_index, 0);
+  }
+  stripe.staging_disk_ids = std::vector<DiskId>();
+  return stripe;
+}
+
+std::vector<std::pair<ChunkId, DiskIndex>> ClusterState::ListStagingReplicas(
+    const Stripe& stripe) const {
+  std::vector<std::pair<ChunkId, DiskIndex>> replicas;
+  for (size_t index = 0; index < stripe.staging_disk_ids.size(); ++index) {
+    if (stripe.staging_disk_ids[index] == 0) continue;
+    const ChunkId chunk_id = stripe.GetParityChunkIds()[index];
+    const std::optional<DiskIndex> disk_index = servers_.FindDisk(stripe.staging_disk_ids[index]);
+    if (disk_index && !chunks_.FindReplica(chunk_id, *disk_index)) {
+      replicas.emplace_back(chunk_id, *disk_index);
+    }
+  }
+  return replicas;
+}
+
+void ClusterState::DropStripe(StripeId stripe_id) {
+  const Stripe stripe = ExtractStripe(stripe_id);
+  if (stripe.IsPending()) {
+    for (const ChunkId chunk_id : stripe.GetParityChunkIds()) chunks_.SealChunk(chunk_id);
+  }
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    collection_candidates_.push_back(chunk_id);
+    NotifyChunkChanged(chunk_id);
+  }
+}
+
+bool ClusterState::VacateStripeMember(ChunkId chunk_id) {
+  const StripeTable::StripeIdList stripe_ids = stripes_.ListStripesOfChunk(chunk_id);
+  if (stripe_ids.empty()) return false;
+  if (chunks_.GetOwner(chunk_id) == kStripeOwner) return true;
+  chunks_.SetOwner(chunk_id, kStripeOwner);
+  const auto is_vacant = [&](ChunkId id) { return chunks_.GetOwner(id) == kStripeOwner; };
+  for (const StripeId stripe_id : stripe_ids) {
+    if (std::ranges::all_of(stripes_.FindStripe(stripe_id)->GetDataChunkIds(), is_vacant)) {
+      DropStripe(stripe_id);
+    } else {
+      stripes_.RecordVacancy(stripe_id, time_unix_ms_);
+    }
+  }
+  return true;
+}
+
+}  // namespace rackfs
