@@ -31,7 +31,4 @@ std::vector<std::string> GetMasterAddresses(Client& client);
 // Counts the restores of the masters that replies to `client` have revealed. Does not block.
 uint64_t GetRollbackCount(Client& client);
 
-// See MasterClient::GetLegacyReplyCount(). Does not block.
-uint64_t GetLegacyReplyCount(Client& client);
-
 }  // namespace rackfs

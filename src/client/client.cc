@@ -273,10 +273,6 @@ uint64_t GetRollbackCount(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetRollbackCount();
 }
 
-uint64_t GetLegacyReplyCount(Client& client) {
-  return ClientLoop::FromClient(client).GetCore().GetLegacyReplyCount();
-}
-
 Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
                                                          proto::DrainRequest request) {
   ClientLoop& loop = ClientLoop::FromClient(client);

@@ -169,9 +169,8 @@ class ClientCore {
   // own concurrency and cannot pass a retryable error on.
   Task<absl::Status> DisableEarlyRefusals();
 
-  // These three may be called on any thread. MasterClient describes the counts.
+  // These two may be called on any thread. MasterClient describes the count.
   uint64_t GetRollbackCount() const;
-  uint64_t GetLegacyReplyCount() const;
   Duration GetTimeout() const;
 
  private:

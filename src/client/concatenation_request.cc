@@ -139,8 +139,7 @@ Task<absl::StatusOr<proto::MutationResponse>> ApplyInSteps(ClientContext& contex
 Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& context,
                                                                 proto::MutationRequest request,
                                                                 MasterCallOptions options) {
-  const bool is_oversized = request.ByteSizeLong() + kSessionFieldBytes > kMaxMutationBytes;
-  if (!is_oversized) {
+  if (request.ByteSizeLong() + kSessionFieldBytes <= kMaxMutationBytes) {
     auto response = co_await context.session.ApplyMutation(request, options);
     if (!GetDetail(response.status(), ErrorDetail::kMaxSourceCount)) co_return response;
   }
@@ -154,13 +153,6 @@ Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& c
     CO_ASSIGN_OR_RETURN(proto::MutationRequest compact_request, ReplacePaths(request, file_ids));
     auto response = co_await ApplyInSteps(context, std::move(compact_request), options);
     const absl::Status& status = response.status();
-    // A leader before release 0.3.0 sees sources with empty paths.
-    if (is_oversized && absl::IsInvalidArgument(status)) {
-      co_return AddContext(status, absl::StrFormat("a concatenation whose paths total over %d "
-                                                   "bytes needs feature level 3 (`rackfs "
-                                                   "raise-feature-level`)",
-                                                   kMaxMutationBytes));
-    }
     if (GetReason(status) != ErrorReason::kFileChanged) co_return response;
     const FileIdsByPath earlier_ids = file_ids;
     CO_RETURN_IF_ERROR(co_await LookUpFileIds(context, file_ids));
@@ -172,53 +164,15 @@ Task<absl::StatusOr<proto::MutationResponse>> SendConcatenation(ClientContext& c
   }
 }
 
-// Cuts each range of `request` at the end of a version that it then names. Returns the versions of
-// the sources with a range. `request` must outlive the task.
-Task<absl::StatusOr<std::vector<uint64_t>>> CutRanges(ClientContext& context,
-                                                      proto::Concatenate& request) {
-  std::vector<uint64_t> versions;
-  for (proto::Concatenate::Source& source : *request.mutable_sources()) {
-    if (!source.cuts_range()) continue;
-    proto::QueryRequest query;
-    *query.mutable_get_file_info()->mutable_file() = source.file();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(query)));
-    versions.push_back(response.file().version());
-    const uint64_t size = response.file().size();
-    if (source.offset() <= size && source.length() <= size - source.offset()) continue;
-    source.set_offset(std::min(source.offset(), size));
-    source.clear_length();
-    if (!source.has_expected_version()) source.set_expected_version(response.file().version());
-  }
-  co_return versions;
-}
-
 }  // namespace
 
 Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
                                                   proto::MutationRequest request,
                                                   uint64_t rollback_count) {
   const MasterCallOptions options = {.has_effect = true, .rollback_count = rollback_count};
-  auto response = co_await SendConcatenation(context, request, options);
-  const TimePoint deadline = context.GetDeadline();
-  std::vector<uint64_t> previous_versions;
-  // Below feature level 3, the masters refuse a range that exceeds its file.
-  for (bool needs_cut = absl::IsOutOfRange(response.status()); needs_cut;) {
-    proto::MutationRequest cut_request = request;
-    CO_ASSIGN_OR_RETURN(std::vector<uint64_t> versions,
-                        co_await CutRanges(context, *cut_request.mutable_concatenate()));
-    // If no source has changed, the error concerns a condition of the caller.
-    if (versions == previous_versions) break;
-    if (context.runtime.GetTime() >= deadline) {
-      co_return MakeTimeoutError(context.config.timeout,
-                                 absl::UnavailableError("the sources keep changing"));
-    }
-    previous_versions = std::move(versions);
-    response = co_await SendConcatenation(context, std::move(cut_request), options);
-    needs_cut = absl::IsOutOfRange(response.status()) ||
-                GetReason(response.status()) == ErrorReason::kFileChanged;
-  }
-  CO_RETURN_IF_ERROR(response.status());
-  co_return DecodeFileInfo(response->file());
+  CO_ASSIGN_OR_RETURN(const proto::MutationResponse response,
+                      co_await SendConcatenation(context, std::move(request), options));
+  co_return DecodeFileInfo(response.file());
 }
 
 }  // namespace rackfs

@@ -5,8 +5,8 @@
 
 namespace rackfs {
 
-// Applies a concatenation, also if its paths exceed the size limit of a mutation, and cuts its
-// ranges at every feature level. See MasterCallOptions for `rollback_count`.
+// Applies a concatenation, also if its paths exceed the size limit of a mutation. See
+// MasterCallOptions for `rollback_count`.
 Task<absl::StatusOr<FileInfo>> ApplyConcatenation(ClientContext& context,
                                                   proto::MutationRequest request,
                                                   uint64_t rollback_count);

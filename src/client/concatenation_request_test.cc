@@ -6,17 +6,7 @@
 namespace rackfs {
 namespace {
 
-class ConcatenationRequestTest : public ClientCoreTest,
-                                 public testing::WithParamInterface<FeatureLevel> {
- protected:
-  ConcatenationRequestTest() : ClientCoreTest(MakeClusterOptions()) {}
-
-  static SimulatedClusterOptions MakeClusterOptions() {
-    SimulatedClusterOptions options;
-    options.master.control.initial_feature_level = GetParam();
-    return options;
-  }
-};
+using ConcatenationRequestTest = ClientCoreTest;
 
 Task<> AppendUntilStopped(ClientCore& client, const bool& is_stopped) {
   while (!is_stopped) {
@@ -25,7 +15,7 @@ Task<> AppendUntilStopped(ClientCore& client, const bool& is_stopped) {
   }
 }
 
-TEST_P(ConcatenationRequestTest, RangeBeyondTheEndOfAGrowingFileIsCut) {
+TEST_F(ConcatenationRequestTest, RangeBeyondTheEndOfAGrowingFileIsCut) {
   WriteRandomFile("/log", 6);
   const ClientNode appender = cluster_.StartClient("appender");
   bool is_stopped = false;
@@ -42,7 +32,7 @@ TEST_P(ConcatenationRequestTest, RangeBeyondTheEndOfAGrowingFileIsCut) {
   EXPECT_EQ(GetReason(refused.status()), ErrorReason::kFileChanged);
 }
 
-TEST_P(ConcatenationRequestTest, PathsMayExceedTheSizeOfAMutationFromLevel3On) {
+TEST_F(ConcatenationRequestTest, PathsMayExceedTheSizeOfAMutation) {
   const FileId directory_id = RunTask(core_.CreateDirectory("/top")).value().file_id;
   std::string name = "file";
   while (name.size() < 3500) name.insert(0, std::string(200, 'a') + "/");
@@ -53,16 +43,9 @@ TEST_P(ConcatenationRequestTest, PathsMayExceedTheSizeOfAMutationFromLevel3On) {
 
   const absl::Status status = RunTask(core_.Concatenate(sources, {.path = "/joined"})).status();
 
-  if (GetParam() < kFeatureLevel3) {
-    EXPECT_THAT(std::string(status.message()), testing::HasSubstr("feature level"));
-  } else {
-    ASSERT_OK(status);
-    ExpectContent("/joined", std::string(sources.size(), 'x'));
-  }
+  ASSERT_OK(status);
+  ExpectContent("/joined", std::string(sources.size(), 'x'));
 }
-
-INSTANTIATE_TEST_SUITE_P(FeatureLevels, ConcatenationRequestTest,
-                         testing::Values(kFeatureLevel2, kFeatureLevel3));
 
 class FragmentedConcatenationTest : public ClientCoreTest {
  protected:

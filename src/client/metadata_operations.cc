@@ -205,8 +205,6 @@ Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t
   return MutateForFile(*context_, std::move(request));
 }
 
-uint64_t ClientCore::GetLegacyReplyCount() const { return context_->masters.GetLegacyReplyCount(); }
-
 uint64_t ClientCore::GetRollbackCount() const { return delegation_holder_->GetRollbackCount(); }
 
 Duration ClientCore::GetTimeout() const { return context_->config.timeout; }
@@ -222,10 +220,9 @@ bool ClientCore::RefusedLock::IsRetriedBy(const FileLock& request) const {
 
 bool ClientCore::RecordRefusal(const FileReference& file, const FileLock& lock,
                                const proto::MutationResponse& refusal) {
-  // A leader of release 0.2.0 sends no blocker, which must then count as a reader. An empty one
-  // means that the conflicting locks were released before the reply.
+  // An empty blocker means that the conflicting locks were released before the reply.
   const proto::LockBlocker& blocker = refusal.lock_blocker();
-  if (refusal.has_lock_blocker() && blocker.session_id() == 0) return false;
+  if (blocker.session_id() == 0) return false;
   if (refused_locks_.size() > kMaxRefusedLockCount) refused_locks_.clear();
   const TimePoint now = context_->runtime.GetTime();
   RefusedLock refused = {

@@ -54,8 +54,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
   DrainWrites(inode);
   const auto handle_result = [=, this](const FileInfo& info) {
     // A read must not end before the size that stat() has returned.
-    if (const auto open_file = open_files_->FindFile(info.file_id);
-        open_file && open_file->delegation) {
+    if (const auto open_file = open_files_->FindFile(info.file_id)) {
       open_file->delegation->ObserveState(GetContentState(info));
     }
     if (!is_seek) {

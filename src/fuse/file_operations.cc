@@ -123,7 +123,7 @@ void FileSystem::ReplyToCreate(fuse_req_t request, const NodeTable::Link& link,
     }
     const std::shared_ptr<SharedFile>& shared_file = *opened;
     const auto has_expired = [shared_file] {
-      return shared_file->delegation && !shared_file->delegation->IsConfirmationCurrent();
+      return !shared_file->delegation->IsConfirmationCurrent();
     };
     if (!has_expired()) {
       send_reply(shared_file);
@@ -150,8 +150,7 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
     return absl::OkStatus();
   }
   const bool is_writable = IsWritable(*file);
-  // Without a delegation, only the query supplies the size.
-  if (!is_writable && has_feature_level_2_) {
+  if (!is_writable) {
     OpenNode(request, inode, *file, std::nullopt);
     return absl::OkStatus();
   }
@@ -225,8 +224,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
     if (descriptor.is_writable) RETURN_IF_ERROR(status);
   }
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
-  const std::optional<ContentState> state =
-      delegation ? delegation->GetCurrentState() : std::nullopt;
+  const std::optional<ContentState> state = delegation->GetCurrentState();
   std::optional<PageRead> page_read;
   if (file->lock_owner == 0) {
     page_read = {inode, static_cast<uint64_t>(offset), size,
@@ -241,7 +239,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   // Without a recall, the kernel would answer the next asynchronous read from an outdated size. A
   // change of the size waits for cached pages, so the read of one must not wait for it.
   const bool updates_size = file->lock_owner != 0 && !state &&
-                            !(delegation && delegation->IsConfirmationCurrent()) &&
+                            !delegation->IsConfirmationCurrent() &&
                             sizes_.MayBeAtEnd(inode, offset + size + 1);
   AdvisoryLocks& locks = descriptor.file->locks;
   if (!parts && (updates_size || locks.HasOwner())) {
@@ -249,7 +247,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
     parts.emplace().push_back(std::move(data));
   }
   if (locks.HasOwner()) {
-    RETURN_IF_ERROR(locks.VerifyLocks(delegation ? delegation->GetCurrentState() : std::nullopt));
+    RETURN_IF_ERROR(locks.VerifyLocks(delegation->GetCurrentState()));
   }
   // The query for these bytes can be the first to show a restore.
   RETURN_IF_ERROR(CheckHistory(descriptor));
@@ -362,8 +360,8 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
         absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
   }
   bool may_be_append = may_be_size;
-  // In these cases `expects_no_data` would refuse ordinary writes too.
-  if (match == SizeMatch::kOutdated || (may_be_append && !has_feature_level_2_)) {
+  // In this case `expects_no_data` would refuse ordinary writes too.
+  if (match == SizeMatch::kOutdated) {
     const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
     may_be_append = !call || (call->flags & RWF_APPEND) != 0;
   }
@@ -523,28 +521,11 @@ absl::Status FileSystem::ReleaseFile(fuse_req_t request, fuse_ino_t inode, fuse_
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::PollFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file,
+absl::Status FileSystem::PollFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file,
                                   fuse_pollhandle* notification) {
   if (notification != nullptr) fuse_pollhandle_destroy(notification);
   descriptors_.GetHandle(*file).position_guard.RecordPoll(file->poll_events);
-  const auto send_reply = [request](const absl::Status& /*status*/) {
-    fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
-  };
-  if (has_feature_level_2_ || file->poll_events != POLLIN) {
-    send_reply(absl::OkStatus());
-    return absl::OkStatus();
-  }
-  // No recall updates the size, and this is the only request of io_uring for a read at the end.
-  replies_.AddCallback(client_.GetFileInfo(GetReference(inode)),
-                       [=, this](const absl::StatusOr<FileInfo>& info) {
-                         if (!info.ok()) {
-                           send_reply(info.status());
-                           return;
-                         }
-                         sizes_.ObserveState(info->file_id, GetContentState(*info));
-                         SynchronizeSize(info->file_id, send_reply, /*skipped_inode=*/0,
-                                         TimePoint::clock::now() + kKernelUpdateTimeout);
-                       });
+  fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
   return absl::OkStatus();
 }
 
@@ -577,13 +558,11 @@ absl::Status FileSystem::AttachSession(fuse_session* session, std::string mount_
   device_ = device;
   sizes_.SetDevice(fuse_session_fd(session));
   probe_.SetMount(std::move(mount_path), device);
-  if (has_feature_level_2_) {
-    if (const absl::Status status = watchdog_.Start(fuse_session_fd(session)); !status.ok()) {
-      spdlog::warn("the kernel will use old sizes and pages while this process is stopped: {}",
-                   status.ToString());
-    }
-    RETURN_IF_ERROR(tracker_->Start(device));
+  if (const absl::Status status = watchdog_.Start(fuse_session_fd(session)); !status.ok()) {
+    spdlog::warn("the kernel will use old sizes and pages while this process is stopped: {}",
+                 status.ToString());
   }
+  RETURN_IF_ERROR(tracker_->Start(device));
   crash_handler_.emplace(std::array{fuse_session_fd(session), watchdog_.GetLifetimeDescriptor()});
   open_files_->Start(session);
   tasks_.StartTask(

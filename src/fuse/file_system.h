@@ -37,10 +37,9 @@ namespace rackfs {
 class FileSystem {
  public:
   // `root` describes the directory `root_path` of the cluster.
-  FileSystem(Client& client, std::string root_path, const FileInfo& root, bool has_feature_level_2,
+  FileSystem(Client& client, std::string root_path, const FileInfo& root,
              Duration metadata_cache_timeout, Duration timeout, RollbackCounter count_rollbacks)
       : client_(client),
-        has_feature_level_2_(has_feature_level_2),
         cache_seconds_(ToSeconds(metadata_cache_timeout)),
         timeout_(timeout),
         count_rollbacks_(std::move(count_rollbacks)),
@@ -257,11 +256,7 @@ class FileSystem {
     return tracker_->CheckNode(inode, fuse_req_ctx(request)->pid);
   }
 
-  // Leaders of earlier releases ignore which directory a change expects to remove. If that still
-  // exists, this fails with EIO, the only error after which a rename may have had its effect.
-  absl::Status VerifyRemoval(uint64_t directory_id);
-  absl::Status WaitForNameChange(Future<absl::Status> change,
-                                 std::optional<uint64_t> removed_directory_id);
+  absl::Status WaitForNameChange(Future<absl::Status> change);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
 
   // Completes this mount's pending writes to `inode`, if it has any.
@@ -272,7 +267,6 @@ class FileSystem {
   void DetachDescriptor(fuse_ino_t inode, const fuse_file_info& file);
 
   Client& client_;
-  const bool has_feature_level_2_;
   const double cache_seconds_;
   const Duration timeout_;
   const RollbackCounter count_rollbacks_;
@@ -289,8 +283,8 @@ class FileSystem {
   KernelDirectories dentries_{nodes_, sizes_, probe_};
   const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
       client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);
-  const std::shared_ptr<OpenFileTable> open_files_ = std::make_shared<OpenFileTable>(
-      client_, has_feature_level_2_, sizes_, pages_, tasks_, replies_);
+  const std::shared_ptr<OpenFileTable> open_files_ =
+      std::make_shared<OpenFileTable>(client_, sizes_, pages_, tasks_, replies_);
   StreamSlots stream_slots_;
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;

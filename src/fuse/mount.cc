@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/client_loop.h"
+#include "client/namespace_version.h"
 #include "common/constants.h"
 #include "common/status.h"
 #include "fuse/file_system.h"
@@ -146,22 +147,14 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   if (!root.is_directory) {
     return absl::FailedPreconditionError(absl::StrFormat("not a directory: %s", options.root_path));
   }
-  const absl::Status relative_status =
-      client.GetFileInfo(MakeRelativePath(root.file_id, "")).Get().status();
-  if (absl::IsInvalidArgument(relative_status)) {
-    spdlog::warn(
-        "the cluster is at feature level 1, so this mount has no locks and no read delegations; "
-        "raise the level and mount again");
-  } else {
-    RETURN_IF_ERROR(relative_status);
-  }
+  // Fails if masters of release 0.3.0 serve a feature level that is too low.
+  RETURN_IF_ERROR(FetchNamespaceVersion(client).status());
   ClientLoop& loop = ClientLoop::FromClient(client);
   ClientCore& core = loop.GetCore();
   // The mount has no retryable errno, and has already accepted the bytes of a buffered write.
   RETURN_IF_ERROR(loop.StartOperation(core.DisableEarlyRefusals()).Get());
-  FileSystem file_system(client, options.root_path, root, relative_status.ok(),
-                         options.metadata_cache_timeout, core.GetTimeout(),
-                         [&core] { return core.GetRollbackCount(); });
+  FileSystem file_system(client, options.root_path, root, options.metadata_cache_timeout,
+                         core.GetTimeout(), [&core] { return core.GetRollbackCount(); });
 
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };

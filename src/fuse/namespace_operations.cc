@@ -28,7 +28,7 @@ FileReference FileSystem::GetReference(fuse_ino_t inode) const {
   const std::shared_ptr<SharedFile> file = open_files_->FindFile(file_id);
   if (file) return file->writes.GetReference();
   FileReference reference = FileReference::FromId(file_id);
-  reference.allows_deleted = has_feature_level_2_;
+  reference.allows_deleted = true;
   return reference;
 }
 
@@ -45,21 +45,13 @@ absl::StatusOr<std::string> FileSystem::GetPath(const NodeTable::Link& link) {
         WaitForResult(client_.GetFileInfo(FileReference::FromId(nodes_.GetFileId(link.first))));
     if (!absl::IsNotFound(directory.status())) RETURN_IF_ERROR(directory.status());
     // readdir() takes ENOENT for the end of the directory.
-    if (has_feature_level_2_ && directory.ok() && !directory->is_deleted) {
+    if (directory.ok() && !directory->is_deleted) {
       return WithReason(absl::AbortedError("the directory was removed and restored"),
                         ErrorReason::kFileChanged);
     }
     return absl::NotFoundError("directory was removed");
   }
-  const uint64_t directory_id = nodes_.GetFileId(link.first);
-  if (has_feature_level_2_) return MakeRelativePath(directory_id, link.second);
-  // The directory can exist under another path.
-  const absl::StatusOr<std::string> path = nodes_.GetPath(link.first);
-  RETURN_IF_ERROR(MarkStaleNode(path.status()));
-  ASSIGN_OR_RETURN(const FileInfo directory, WaitForNode(client_.GetFileInfo(*path)));
-  if (directory.file_id == directory_id) return *path + "/" + link.second;
-  return WithReason(absl::AbortedError("the directory has been replaced: " + *path),
-                    ErrorReason::kFileChanged);
+  return MakeRelativePath(nodes_.GetFileId(link.first), link.second);
 }
 
 fuse_entry_param FileSystem::AddEntry(const NodeTable::Link& link, const FileInfo& file) {
@@ -135,16 +127,7 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   CreateDirectoryOptions options;
   if ((mode & ALLPERMS) != kDefaultDirectoryMode) SetModeAttribute(mode, options.attributes);
-  ASSIGN_OR_RETURN(FileInfo directory, WaitForResult(client_.CreateDirectory(path, options)));
-  // Below feature level 3, the creation ignores `options.attributes`.
-  if (directory.attributes != options.attributes) {
-    const FileUpdate update{.set_attributes = options.attributes};
-    const absl::StatusOr<FileInfo> updated =
-        WaitForResult(client_.UpdateFile(FileReference::FromId(directory.file_id), update));
-    // Another client can already have removed the directory.
-    if (!updated.ok() && !absl::IsNotFound(updated.status())) return updated.status();
-    directory = updated.value_or(directory);
-  }
+  ASSIGN_OR_RETURN(const FileInfo directory, WaitForResult(client_.CreateDirectory(path, options)));
   const fuse_entry_param entry = AddEntry(link, directory);
   fuse_reply_entry(request, &entry);
   return absl::OkStatus();
@@ -196,28 +179,9 @@ absl::StatusOr<std::optional<uint64_t>> FileSystem::CheckRemovedDirectory(
                     ErrorReason::kDirectoryNotEmpty);
 }
 
-absl::Status FileSystem::VerifyRemoval(uint64_t directory_id) {
-  const FileReference reference = FileReference::FromId(directory_id);
-  // Release 0.1.0 does not report `is_deleted`, but refuses even an empty update in the trash.
-  const absl::StatusOr<FileInfo> directory = WaitForResult(
-      has_feature_level_2_ ? client_.GetFileInfo(reference) : client_.UpdateFile(reference, {}));
-  if (directory.ok()
-          ? directory->is_deleted
-          : absl::IsNotFound(directory.status()) || absl::IsPermissionDenied(directory.status())) {
-    return absl::OkStatus();
-  }
-  return WithReason(
-      absl::UnknownError(absl::StrFormat(
-          "the change was applied, but another client may have moved its target away: file_id=%d",
-          directory_id)),
-      ErrorReason::kOutcomeUnknown);
-}
-
-absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change,
-                                           std::optional<uint64_t> removed_directory_id) {
+absl::Status FileSystem::WaitForNameChange(Future<absl::Status> change) {
   const std::shared_ptr<void> own_change = dentries_.BeginOwnChange();
   absl::Status status = WaitForResult(std::move(change));
-  if (status.ok() && removed_directory_id) status = VerifyRemoval(*removed_directory_id);
   if (GetReason(status) == ErrorReason::kOutcomeUnknown) tracker_->RequestFullCheck();
   return status;
 }
@@ -230,8 +194,7 @@ absl::Status FileSystem::RemoveEntry(fuse_req_t request, const NodeTable::Link& 
     ASSIGN_OR_RETURN(directory_id, CheckRemovedDirectory(request, link, path));
   }
   RETURN_IF_ERROR(WaitForNameChange(
-      client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id}),
-      directory_id));
+      client_.Remove(path, {.expected_kind = kind, .expected_file_id = directory_id})));
   dentries_.RevokeOtherNodes(nodes_.RemoveLink(link));
   fuse_reply_err(request, 0);
   return absl::OkStatus();
@@ -254,8 +217,7 @@ absl::Status FileSystem::RenameEntry(fuse_req_t request, fuse_ino_t parent, cons
                    CheckRemovedDirectory(request, destination, destination_path));
   RETURN_IF_ERROR(WaitForNameChange(
       client_.Rename(source_path, destination_path,
-                     {.overwrite = flags == 0, .expected_destination_id = replaced_id}),
-      replaced_id));
+                     {.overwrite = flags == 0, .expected_destination_id = replaced_id})));
   const uint64_t node_id = nodes_.MoveLink(source, destination, replaced_id);
   dentries_.RecordMove(node_id, source);
   dentries_.RevokeOtherNodes(node_id);
@@ -305,9 +267,8 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     if (offset == 1) {
       attributes.st_ino = nodes_.ListAncestry(inode).front().parent_file_id;
     } else if (offset >= kDotEntryCount) {
-      const auto result = cursor.GetEntry(path, offset - kDotEntryCount);
-      RETURN_IF_ERROR(has_feature_level_2_ ? result.status() : MarkStaleNode(result.status()));
-      const DirectoryCursor::Entry* const entry = *result;
+      ASSIGN_OR_RETURN(const DirectoryCursor::Entry* const entry,
+                       cursor.GetEntry(path, offset - kDotEntryCount));
       if (entry == nullptr) break;
       name = entry->name.c_str();
       attributes = {.st_ino = entry->file_id, .st_mode = entry->mode};
@@ -317,8 +278,6 @@ absl::Status FileSystem::ReadDirectory(fuse_req_t request, fuse_ino_t inode, siz
     if (entry_size > size - reply_size) break;
     reply_size += entry_size;
   }
-  // The path can have named another directory during the listing.
-  if (!has_feature_level_2_) RETURN_IF_ERROR(GetPath({inode, ""}).status());
   fuse_reply_buf(request, reply.data(), reply_size);
   return absl::OkStatus();
 }

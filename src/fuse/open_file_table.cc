@@ -23,48 +23,45 @@ constexpr size_t kMaxWorkerCount = 128;
 void OpenFileTable::Start(fuse_session* session) {
   session_ = session;
   tasks_.StartTask([this] { RunWriteBack(); });
-  if (has_feature_level_2_) tasks_.StartTask([this] { RunExpiryChecks(); });
+  tasks_.StartTask([this] { RunExpiryChecks(); });
 }
 
 void OpenFileTable::OpenFile(uint64_t file_id, uint64_t node_id, OpenCallback callback) {
-  if (auto file = AddDescriptor(file_id, node_id, !has_feature_level_2_, nullptr)) {
+  if (auto file = AddDescriptor(file_id, node_id, nullptr)) {
     callback(std::move(file));
     return;
   }
   const auto on_recall = [weak_table = weak_from_this(), file_id] {
     if (const auto table = weak_table.lock()) table->ReceiveRecall(file_id);
   };
-  replies_.AddCallback(
-      client_.AcquireDelegation(file_id, on_recall),
-      [=, this,
-       callback = std::move(callback)](absl::StatusOr<std::shared_ptr<ReadDelegation>> delegation) {
-        if (!delegation.ok()) {
-          callback(delegation.status());
-          return;
-        }
-        auto file = AddDescriptor(file_id, node_id, /*may_create=*/true, *std::move(delegation));
-        // A recall can precede the result.
-        if (!file->delegation->GetCurrentState()) ReceiveRecall(file_id);
-        callback(std::move(file));
-      });
+  replies_.AddCallback(client_.AcquireDelegation(file_id, on_recall),
+                       [=, this, callback = std::move(callback)](
+                           absl::StatusOr<std::shared_ptr<ReadDelegation>> delegation) {
+                         if (!delegation.ok()) {
+                           callback(delegation.status());
+                           return;
+                         }
+                         auto file = AddDescriptor(file_id, node_id, *std::move(delegation));
+                         // A recall can precede the result.
+                         if (!file->delegation->GetCurrentState()) ReceiveRecall(file_id);
+                         callback(std::move(file));
+                       });
 }
 
 std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
-    uint64_t file_id, uint64_t node_id, bool may_create,
-    std::shared_ptr<ReadDelegation> delegation) {
+    uint64_t file_id, uint64_t node_id, std::shared_ptr<ReadDelegation> delegation) {
   const MutexLock lock(mutex_);
   if (!files_.contains(file_id)) {
-    if (!may_create) return nullptr;
+    if (delegation == nullptr) return nullptr;
     FileReference reference = FileReference::FromId(file_id);
-    reference.allows_deleted = has_feature_level_2_;
+    reference.allows_deleted = true;
     files_[file_id].file =
         std::make_shared<SharedFile>(client_, reference, std::move(delegation), sizes_);
   }
   Entry& entry = files_[file_id];
   ++entry.descriptor_count;
   sizes_.AddDescriptor(file_id, node_id, entry.file->delegation);
-  if (const auto& held = entry.file->delegation)
-    sizes_.ObserveState(file_id, held->GetLatestState());
+  sizes_.ObserveState(file_id, entry.file->delegation->GetLatestState());
   return entry.file;
 }
 

@@ -33,7 +33,6 @@ struct SharedFile {
         locks(client, writes) {}
 
   const uint64_t file_id;
-  // Null at feature level 1.
   const std::shared_ptr<ReadDelegation> delegation;
   WriteThroughMode write_through;
   WriteQueue writes;
@@ -61,14 +60,9 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
  public:
   using OpenCallback = std::function<void(absl::StatusOr<std::shared_ptr<SharedFile>>)>;
 
-  OpenFileTable(Client& client, bool has_feature_level_2, KernelSizes& sizes, KernelPages& pages,
-                BackgroundTasks& tasks, PendingReplies& replies)
-      : client_(client),
-        has_feature_level_2_(has_feature_level_2),
-        sizes_(sizes),
-        pages_(pages),
-        tasks_(tasks),
-        replies_(replies) {}
+  OpenFileTable(Client& client, KernelSizes& sizes, KernelPages& pages, BackgroundTasks& tasks,
+                PendingReplies& replies)
+      : client_(client), sizes_(sizes), pages_(pages), tasks_(tasks), replies_(replies) {}
 
   void Start(fuse_session* session);
 
@@ -94,8 +88,8 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
     size_t descriptor_count = 0;
   };
 
-  // Returns null if the file is not open and `may_create` is false.
-  std::shared_ptr<SharedFile> AddDescriptor(uint64_t file_id, uint64_t node_id, bool may_create,
+  // Returns null if the file is not open and `delegation` is null.
+  std::shared_ptr<SharedFile> AddDescriptor(uint64_t file_id, uint64_t node_id,
                                             std::shared_ptr<ReadDelegation> delegation);
   std::vector<std::shared_ptr<SharedFile>> ListFiles();
   void ReceiveRecall(uint64_t file_id);
@@ -106,7 +100,6 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   void RunWriteBackWorker();
 
   Client& client_;
-  const bool has_feature_level_2_;
   KernelSizes& sizes_;
   KernelPages& pages_;
   BackgroundTasks& tasks_;

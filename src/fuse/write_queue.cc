@@ -80,25 +80,11 @@ void WriteQueue::DrainLocked() {
   RecordResult(CompleteRuns([](const Run& /*run*/) { return true; }));
 }
 
-absl::StatusOr<FileWriter> WriteQueue::OpenWriter(uint64_t offset, WriteAtOptions options) const {
-  if (!NeedsAppender(options)) return client_.OpenWriterAt(GetReference(), offset, options);
-  ASSIGN_OR_RETURN(FileWriter appender, WaitForResult(client_.OpenAppender(GetReference())));
-  ASSIGN_OR_RETURN(const FileInfo file, WaitForResult(appender.Flush()));
-  if (file.size == offset) return appender;
-  return WithReason(
-      absl::AbortedError(absl::StrFormat(
-          "another client has changed the size: offset=%d size=%d; at feature level 1 the mount "
-          "does not learn of that, so raise the level and mount again",
-          offset, file.size)),
-      ErrorReason::kFileChanged);
-}
-
 absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
                                   std::string_view bytes, bool is_mapped) {
   const auto is_continued = [&](const Run& run) { return run.IsContinuedBy(offset, options); };
   RETURN_IF_ERROR(CompleteRuns([&](const Run& run) {
-    return !is_continued(run) && (NeedsAppender(options) || NeedsAppender(run.options) ||
-                                  run.HasConflict(offset, bytes.size(), options));
+    return !is_continued(run) && run.HasConflict(offset, bytes.size(), options);
   }));
   if (const auto position = std::ranges::find_if(runs_, is_continued); position != runs_.end()) {
     runs_.splice(runs_.end(), runs_, position);
@@ -109,7 +95,7 @@ absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions
     }
     Run new_run = {.start_offset = offset.value_or(0), .options = options};
     if (offset) {
-      ASSIGN_OR_RETURN(new_run.writer, OpenWriter(*offset, options));
+      new_run.writer = client_.OpenWriterAt(GetReference(), *offset, options);
     }
     runs_.push_back(std::move(new_run));
   }
@@ -182,11 +168,7 @@ void WriteQueue::RecordResult(const absl::Status& status) {
 void WriteQueue::ReportCompletion() {
   uint64_t pending_end = 0;
   for (const Run& run : runs_) pending_end = std::max(pending_end, run.end_offset);
-  const ContentState state =
-      delegation_ != nullptr
-          ? delegation_->GetLatestState()
-          : GetContentState(WaitForResult(client_.GetFileInfo(file_)).value_or(FileInfo()));
-  sizes_.CompleteWrites(file_.file_id, state, pending_end);
+  sizes_.CompleteWrites(file_.file_id, delegation_->GetLatestState(), pending_end);
 }
 
 void WriteQueue::RecordFailure(const absl::Status& status) {

@@ -26,7 +26,6 @@ namespace rackfs {
 // Thread ownership: thread-safe; calls block. Lifetime: the arguments must outlive it.
 class WriteQueue {
  public:
-  // `delegation` is null at feature level 1.
   WriteQueue(Client& client, FileReference file, const ReadDelegation* delegation,
              KernelSizes& sizes, const WriteThroughMode& write_through)
       : client_(client),
@@ -79,13 +78,6 @@ class WriteQueue {
     std::vector<Buffer> buffered_writes;
     size_t buffered_bytes = 0;
   };
-
-  // Feature level 1 lacks `expects_no_data`. An appender is stricter: it fails after any other
-  // change of the file, including that of another run.
-  bool NeedsAppender(WriteAtOptions options) const {
-    return options.expects_no_data && delegation_ == nullptr;
-  }
-  absl::StatusOr<FileWriter> OpenWriter(uint64_t offset, WriteAtOptions options) const;
 
   // Pass the result of these four to RecordResult().
   absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,

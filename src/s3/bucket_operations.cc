@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include "client/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
@@ -89,7 +90,7 @@ absl::Status CreateBucket(Context& context) {
   const std::string path = context.request.object.GetPath();
   RETURN_IF_ERROR(RepeatWhileChanged(context, [&]() -> absl::Status {
     CreateDirectoryOptions options{.create_parents = true};
-    ASSIGN_OR_RETURN(options.unchanged_since_version, FetchOptionalVersion(context.client));
+    ASSIGN_OR_RETURN(options.unchanged_since_version, FetchNamespaceVersion(context.client));
     RETURN_IF_ERROR(CheckClientConnected(context));
     const absl::Status status = context.client.CreateDirectory(path, options).Get().status();
     return absl::IsAlreadyExists(status) ? MakeError("KeyConflict", path + " is a file") : status;

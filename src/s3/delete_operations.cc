@@ -2,10 +2,7 @@
 #include <optional>
 #include <thread>
 
-#include <absl/strings/match.h>
-
-#include "client/administration.h"
-#include "common/namespace_version.h"
+#include "client/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/operations.h"
@@ -18,37 +15,11 @@ namespace {
 constexpr size_t kMaxDeletedKeys = 1000;
 constexpr Duration kPruneRetryDelay = 50ms;
 
-// The keys and file ids of the directories that a delete may have emptied. The id is zero if the
-// lookup found none, and a leader of an earlier release then removed a newer object.
-using DirectoryIds = std::map<std::string, uint64_t>;
-
-// What the removals of one request leave to PruneDirectories().
-struct PruningPlan {
-  // GetLegacyReplyCount() before the first removal.
-  uint64_t legacy_reply_count = 0;
-  bool has_level_3 = true;
-  DirectoryIds directories;
-};
-
-// Returns the key of the directory that holds `key`, which is empty for the bucket.
-std::string GetParentKey(const std::string& key) {
-  return key.substr(0, key.substr(0, key.size() - 1).rfind('/') + 1);
-}
-
-std::string GetParentPath(const ObjectName& name) {
-  return ObjectName{name.bucket, GetParentKey(name.key)}.GetPath();
-}
-
 // A file goes to the trash. A directory has no data that the trash could preserve.
 RemoveOptions GetRemoveOptions(const ObjectName& name) {
   return {.purge = name.IsDirectory(),
           .expected_kind = name.IsDirectory() ? EntryKind::kDirectory : EntryKind::kFile,
           .removes_empty_parents = true};
-}
-
-// Returns true for the refusal of an option that needs a higher feature level.
-bool IsUnsupported(const absl::Status& status) {
-  return absl::IsFailedPrecondition(status) && GetReason(status) == ErrorReason::kNone;
 }
 
 bool IsOverloaded(const absl::Status& status) {
@@ -64,7 +35,7 @@ bool IsOutage(const absl::Status& status) {
 // Returns ErrorReason::kFileChanged if another request has put or deleted the key meanwhile.
 absl::Status UnmarkDirectory(Context& context, const ObjectName& name, uint64_t& directory_id) {
   Client& client = context.client;
-  ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
+  ASSIGN_OR_RETURN(const uint64_t version, FetchNamespaceVersion(client));
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
   directory_id = directory.file_id;
   if (!directory.attributes.contains(kDirectoryMarkerAttribute)) return absl::OkStatus();
@@ -77,98 +48,42 @@ absl::Status UnmarkDirectory(Context& context, const ObjectName& name, uint64_t&
   return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status();
 }
 
-// Returns true if a leader of an earlier release has answered during the request. It ignores the id
-// that a removal expects, so that can empty a newer directory, and it prunes nothing.
-bool RequiresPruningByPath(Client& client, const PruningPlan& plan) {
-  return GetLegacyReplyCount(client) != plan.legacy_reply_count;
-}
-
-// Removes the directory `name` unless it has entries, a marker, attributes of another interface, or
-// another id than a nonzero `directory_id`. Returns the id of its parent.
-absl::StatusOr<uint64_t> RemoveImplicitDirectory(Client& client, const ObjectName& name,
-                                                 uint64_t directory_id) {
-  auto parent_lookup = client.GetFileInfo(GetParentPath(name));
+// Removes the directory `name` and its emptied ancestors, unless it has entries, a marker,
+// attributes of another interface, or another id than `directory_id`.
+absl::Status RemoveImplicitDirectory(Client& client, const ObjectName& name,
+                                     uint64_t directory_id) {
   ASSIGN_OR_RETURN(const FileInfo directory, client.GetFileInfo(name.GetPath()).Get());
-  if (directory.file_count > 0 || !directory.attributes.empty()) {
-    return absl::FailedPreconditionError("the directory is in use");
-  }
-  if (directory_id != 0 && directory.file_id != directory_id) {
-    return absl::FailedPreconditionError("the directory was replaced");
-  }
-  ASSIGN_OR_RETURN(const uint64_t parent_id, GetExpectedFileId(parent_lookup.Get()));
+  if (directory.file_count > 0 || !directory.attributes.empty()) return absl::OkStatus();
   RemoveOptions options = GetRemoveOptions(name);
-  options.expected_file_id = directory.file_id;
+  options.expected_file_id = directory_id;
   options.expects_no_attributes = true;
-  absl::Status status = client.Remove(name.GetPath(), options).Get();
-  // Feature level 1 refuses the condition, and also the put of the key that it protects.
-  if (IsUnsupported(status)) {
-    options.expects_no_attributes = false;
-    status = client.Remove(name.GetPath(), options).Get();
-  }
-  RETURN_IF_ERROR(status);
-  return parent_id;
+  return client.Remove(name.GetPath(), options).Get();
 }
 
-// Removes `directories` and their ancestors if they are empty and implicit, because
-// a prefix exists only through its objects. The masters refuse to remove one that has a new entry.
-// After a failure a leader of release 0.3.0 or later continues, and otherwise the directory remains
-// as an object. From feature level 3 on, each removal includes the ancestors.
-void PruneDirectories(Context& context, PruningPlan plan) {
-  DirectoryIds& directories = plan.directories;
+// Removes the empty and implicit ones of `directory_ids`, which is indexed by key, because a prefix
+// exists only through its objects. After a failure the directory remains as an object.
+void PruneDirectories(Context& context, std::map<std::string, uint64_t> directory_ids) {
   const std::string& bucket = context.request.object.bucket;
   TimePoint deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-  while (!directories.empty()) {
-    // The greatest key has no descendant in `directories`.
-    const auto [key, directory_id] = *directories.rbegin();
-    if (key.empty()) return;
-    const bool prunes_by_path = RequiresPruningByPath(context.client, plan);
-    absl::StatusOr<uint64_t> parent_id =
-        RemoveImplicitDirectory(context.client, {bucket, key}, prunes_by_path ? 0 : directory_id);
-    if (prunes_by_path && absl::IsNotFound(parent_id.status())) parent_id = uint64_t{0};
-    const absl::Status& status = parent_id.status();
+  while (!directory_ids.empty()) {
+    // The greatest key has no descendant in `directory_ids`.
+    const auto [key, directory_id] = *directory_ids.rbegin();
+    const absl::Status status =
+        RemoveImplicitDirectory(context.client, {bucket, key}, directory_id);
     if (IsOverloaded(status) && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPruneRetryDelay);
       continue;
     }
     if (IsOverloaded(status) || IsOutage(status)) return;
     deadline = std::chrono::steady_clock::now() + context.clients.GetTimeout();
-    directories.erase(key);
-    if (!plan.has_level_3 && status.ok()) directories[GetParentKey(key)] = *parent_id;
+    directory_ids.erase(key);
   }
-}
-
-// Returns the parents of the `names` that have `file_ids`. A removal that expects such an id then
-// shows that it has emptied that directory, and no later one at its path. A failed lookup moves a
-// name from `file_ids` to `results`.
-DirectoryIds LookUpParents(Client& client, const std::map<size_t, ObjectName>& names,
-                           std::map<size_t, uint64_t>& file_ids,
-                           std::vector<absl::Status>& results) {
-  std::map<std::string, Future<absl::StatusOr<FileInfo>>> lookups;
-  for (const auto& [index, file_id] : file_ids) {
-    const std::string key = GetParentKey(names.at(index).key);
-    if (file_id == 0 || key.empty() || lookups.contains(key)) continue;
-    lookups.emplace(key, client.GetFileInfo(GetParentPath(names.at(index))));
-  }
-  DirectoryIds parents;
-  std::map<std::string, absl::Status> statuses;
-  for (auto& [key, lookup] : lookups) {
-    const absl::StatusOr<uint64_t> parent_id = GetExpectedFileId(lookup.Get());
-    statuses[key] = parent_id.status();
-    parents[key] = parent_id.value_or(0);
-  }
-  std::erase_if(file_ids, [&](const auto& entry) {
-    results[entry.first] = statuses[GetParentKey(names.at(entry.first).key)];
-    return !results[entry.first].ok();
-  });
-  return parents;
 }
 
 // Removes `names` concurrently, as s3/publication.h describes, and stores the outcomes in
 // `results`, which has the same indexes. Leaves in `names` those that changed after their lookup.
-// Adds the parents of the removed ones to `directories`, unless it is null.
 absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names,
-                           std::optional<uint64_t> version, std::vector<absl::Status>& results,
-                           DirectoryIds* directories) {
+                           std::optional<uint64_t> version, std::vector<absl::Status>& results) {
   Client& client = context.client;
   std::map<size_t, Future<absl::StatusOr<FileInfo>>> lookups;
   for (const auto& [index, name] : names)
@@ -179,8 +94,6 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
     results[index] = file_id.status();
     if (file_id.ok()) file_ids[index] = *file_id;
   }
-  DirectoryIds parents;
-  if (directories != nullptr) parents = LookUpParents(client, names, file_ids, results);
   RETURN_IF_ERROR(CheckClientConnected(context));
   std::map<size_t, Future<absl::Status>> removals;
   for (const auto& [index, file_id] : file_ids) {
@@ -191,8 +104,6 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
   }
   for (auto& [index, removal] : removals) {
     results[index] = removal.Get();
-    const std::string key = GetParentKey(names[index].key);
-    if (directories != nullptr && results[index].ok()) (*directories)[key] = parents[key];
   }
   std::erase_if(names, [&](const auto& entry) {
     return GetReason(results[entry.first]) != ErrorReason::kFileChanged;
@@ -202,7 +113,7 @@ absl::Status RemoveObjects(Context& context, std::map<size_t, ObjectName>& names
 
 // Completes the `results` of RemoveObjects(). Deleting a missing key succeeds. A directory that has
 // entries only loses its marker. No request follows one that has timed out.
-void FinishRemovals(Context& context, const std::vector<std::string>& keys, PruningPlan plan,
+void FinishRemovals(Context& context, const std::vector<std::string>& keys,
                     std::vector<absl::Status>& results) {
   Client& client = context.client;
   const std::string& bucket = context.request.object.bucket;
@@ -211,6 +122,7 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, Prun
     outage = absl::UnavailableError("the masters did not answer a request for another key");
   }
   std::optional<absl::Status> bucket_status;
+  std::map<std::string, uint64_t> unmarked_ids;
   for (size_t index = 0; index < keys.size(); ++index) {
     const ObjectName name{bucket, keys[index]};
     absl::Status& status = results[index];
@@ -219,7 +131,7 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, Prun
       const auto unmark_directory = [&] { return UnmarkDirectory(context, name, directory_id); };
       status = outage.ok() ? RepeatWhileChanged(context, unmark_directory) : outage;
       // Its last entry can have been deleted while it still had the marker.
-      if (status.ok()) plan.directories[name.key] = directory_id;
+      if (status.ok()) unmarked_ids[name.key] = directory_id;
     }
     if (IsMissingEntry(status)) {
       if (!bucket_status) bucket_status = outage.ok() ? CheckBucket(client, bucket) : outage;
@@ -227,7 +139,7 @@ void FinishRemovals(Context& context, const std::vector<std::string>& keys, Prun
     }
     if (IsOutage(status)) outage.Update(absl::UnavailableError(status.message()));
   }
-  if (outage.ok()) PruneDirectories(context, std::move(plan));
+  if (outage.ok()) PruneDirectories(context, std::move(unmarked_ids));
 }
 
 // Deletes concurrently, and returns the result for each of `keys`.
@@ -241,20 +153,17 @@ std::vector<absl::Status> DeleteKeys(Context& context, const std::vector<std::st
                                   : name.ValidateName());
     if (results.back().ok()) names.emplace(results.size() - 1, name);
   }
-  const bool has_directory = std::ranges::any_of(
-      names, [](const auto& entry) { return absl::StrContains(entry.second.key, '/'); });
-  PruningPlan plan{.legacy_reply_count = GetLegacyReplyCount(context.client)};
+  const bool has_directory =
+      std::ranges::any_of(names, [](const auto& entry) { return entry.second.IsDirectory(); });
   const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
     std::optional<uint64_t> version;
     if (has_directory) {
-      ASSIGN_OR_RETURN(version, FetchOptionalVersion(context.client));
-      plan.has_level_3 &= IsLevel3Version(version);
+      ASSIGN_OR_RETURN(version, FetchNamespaceVersion(context.client));
     }
-    return RemoveObjects(context, names, version, results,
-                         plan.has_level_3 ? nullptr : &plan.directories);
+    return RemoveObjects(context, names, version, results);
   });
   for (const auto& [index, name] : names) results[index] = status;
-  FinishRemovals(context, keys, std::move(plan), results);
+  FinishRemovals(context, keys, results);
   return results;
 }
 

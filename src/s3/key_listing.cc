@@ -30,10 +30,7 @@ class TreeWalker {
         .tree = TreeListOptions{query_.delimiter, kDirectoryMarkerAttribute}};
     const std::string path = ObjectName{bucket_, key}.GetPath();
     ASSIGN_OR_RETURN(const ListPage page, client_.ListDirectory(path, options).Get());
-    if (!page.tree_root) {
-      ASSIGN_OR_RETURN(const FileInfo directory, client_.GetFileInfo(path).Get());
-      return VisitDirectory(key, directory, name_prefix);
-    }
+    if (!page.tree_root) return absl::InternalError("the listing has no tree_root: " + path);
     if (!key.empty() && name_prefix.empty() &&
         (page.entries.empty() || page.tree_root->attributes.contains(kDirectoryMarkerAttribute))) {
       AddObject(key, *page.tree_root);
@@ -55,59 +52,11 @@ class TreeWalker {
   }
 
  private:
-  // Entries that a common prefix absorbs do not fill the listing, so a page may need more of them.
-  static constexpr uint32_t kMinPageEntries = 32;
-
   static std::string GetEntryKey(const std::string& directory_key, const FileInfo& entry) {
     return directory_key + entry.name + (entry.is_directory ? "/" : "");
   }
 
-  // VisitTree() for masters of release 0.2.0 or earlier, with a query for each directory.
-  absl::Status VisitDirectory(const std::string& key, const FileInfo& directory,
-                              const std::string& name_prefix) {
-    const bool is_listable = !key.empty() && name_prefix.empty();
-    if (is_listable && directory.attributes.contains(kDirectoryMarkerAttribute)) {
-      AddObject(key, directory);
-    }
-    std::optional<std::string> start_after = GetStartName(key);
-    while (start_after && !IsFull()) {
-      const uint32_t limit = query_.max_count + 1 - keys_.size();
-      const absl::StatusOr<ListPage> page =
-          client_
-              .ListDirectory(ObjectName{bucket_, key}.GetPath(),
-                             {*start_after, name_prefix, std::max(limit, kMinPageEntries)})
-              .Get();
-      // The directory may have been removed since its parent was listed.
-      if (!page.ok()) return IsMissingEntry(page.status()) ? absl::OkStatus() : page.status();
-      if (is_listable && page->entries.empty()) AddObject(key, directory);
-      for (const FileInfo& entry : page->entries) RETURN_IF_ERROR(VisitEntry(key, entry));
-      start_after = page->next_start_after;
-    }
-    return absl::OkStatus();
-  }
-
   bool IsFull() const { return keys_.size() > query_.max_count; }
-
-  // Returns a sort key below every entry of `directory_key` that can hold a key above `last_key_`.
-  std::string GetStartName(const std::string& directory_key) const {
-    if (!last_key_.starts_with(directory_key)) return "";
-    const std::string rest = last_key_.substr(directory_key.size());
-    const size_t separator_index = rest.find('/');
-    // "." is the character before "/".
-    return separator_index == std::string::npos ? rest
-                                                : rest.substr(0, separator_index) + ".\U0010FFFF";
-  }
-
-  absl::Status VisitEntry(const std::string& directory_key, const FileInfo& entry) {
-    const std::string key = GetEntryKey(directory_key, entry);
-    if (AddCommonPrefix(key)) return absl::OkStatus();
-    if (!entry.is_directory) {
-      AddObject(key, entry);
-    } else if (key > last_key_ || last_key_.starts_with(key)) {
-      return VisitDirectory(key, entry, "");
-    }
-    return absl::OkStatus();
-  }
 
   // Returns false if `key` has none.
   bool AddCommonPrefix(const std::string& key) {

@@ -88,15 +88,6 @@ std::optional<ContentDigest> FindStoredDigest(const FileInfo& file) {
   return digest;
 }
 
-std::optional<int64_t> FindDigestTime(const FileInfo& file) {
-  const auto attribute = file.attributes.find(kDigestAttribute);
-  if (attribute == file.attributes.end()) return std::nullopt;
-  const std::vector<std::string> words = absl::StrSplit(attribute->second, ' ');
-  int64_t time_unix_ns = 0;
-  if (words.size() < 3 || !absl::SimpleAtoi(words[2], &time_unix_ns)) return std::nullopt;
-  return time_unix_ns;
-}
-
 std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file) {
   // A writer can restore the size and the modification time, but not `rewrite_version`.
   return file.rewrite_version == 0 ? FindStoredDigest(file) : std::nullopt;

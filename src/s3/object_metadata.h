@@ -40,9 +40,6 @@ Attributes EncodeDigest(const ContentDigest& digest, uint64_t size,
 // Returns the stored digest, unless the size or modification time of `file` has changed.
 std::optional<ContentDigest> FindStoredDigest(const FileInfo& file);
 
-// Returns the modification time to which the stored digest of `file` is bound.
-std::optional<int64_t> FindDigestTime(const FileInfo& file);
-
 // Returns the stored digest of a published file that has not been written since.
 std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file);
 

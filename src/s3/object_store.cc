@@ -11,8 +11,6 @@
 namespace rackfs::s3 {
 namespace {
 
-constexpr int kMaxResolutionAttempts = 8;
-
 absl::StatusOr<ContentDigest> ComputeRangeDigest(Context& context, const FileInfo& file,
                                                  FileRange range, Algorithm algorithm) {
   RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(range.length)));
@@ -24,12 +22,6 @@ absl::StatusOr<ContentDigest> ComputeRangeDigest(Context& context, const FileInf
     if (block.empty()) return MakeContentDigest(hasher.FinishDigests(), algorithm);
     hasher.AddBlock(block);
   }
-}
-
-bool IsSameDirectoryState(const FileInfo& first, const FileInfo& second) {
-  return first.file_id == second.file_id && first.attributes == second.attributes &&
-         first.modification_time_unix_ns == second.modification_time_unix_ns &&
-         first.change_time_unix_ns == second.change_time_unix_ns;
 }
 
 }  // namespace
@@ -58,33 +50,20 @@ absl::StatusOr<FileInfo> FindObject(Client& client, const ObjectName& object) {
 
 absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
                                        absl::StatusOr<FileInfo> file) {
-  for (int attempt = 0; attempt < kMaxResolutionAttempts; ++attempt) {
-    if (!file.ok()) return TranslateLookupError(client, object, file.status());
-    bool is_object = file->is_directory == object.IsDirectory();
-    if (is_object && file->is_directory) {
-      // Like a listing of keys, a tree listing omits the directories that a delete has emptied.
-      const absl::StatusOr<ListPage> page =
-          client.ListDirectory(object.GetPath(), {.limit = 1, .tree = TreeListOptions{"/"}}).Get();
-      if (!page.ok()) return TranslateLookupError(client, object, page.status());
-      // The attributes must belong to the same state as the entries.
-      if (page->tree_root) {
-        file = *page->tree_root;
-      } else if (page->entries.empty() && !file->attributes.contains(kDirectoryMarkerAttribute)) {
-        // Masters of 0.2.0 return no `tree_root`, so a second lookup must confirm the first.
-        absl::StatusOr<FileInfo> current = client.GetFileInfo(object.GetPath()).Get();
-        if (!current.ok() || !IsSameDirectoryState(*file, *current)) {
-          file = std::move(current);
-          continue;
-        }
-      }
-      is_object = page->entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
-      file->size = 0;
-    }
-    if (!is_object) return TranslateLookupError(client, object, absl::NotFoundError(""));
-    RETURN_IF_ERROR(CheckNotSymlink(*file));
-    return file;
+  if (!file.ok()) return TranslateLookupError(client, object, file.status());
+  bool is_object = file->is_directory == object.IsDirectory();
+  if (is_object && file->is_directory) {
+    const absl::StatusOr<ListPage> page =
+        client.ListDirectory(object.GetPath(), {.limit = 1, .tree = TreeListOptions{"/"}}).Get();
+    if (!page.ok()) return TranslateLookupError(client, object, page.status());
+    // The attributes must belong to the same state as the entries.
+    if (page->tree_root) file = *page->tree_root;
+    is_object = page->entries.empty() || file->attributes.contains(kDirectoryMarkerAttribute);
+    file->size = 0;
   }
-  return absl::UnavailableError("the directory changed during each lookup: key=" + object.key);
+  if (!is_object) return TranslateLookupError(client, object, absl::NotFoundError(""));
+  RETURN_IF_ERROR(CheckNotSymlink(*file));
+  return file;
 }
 
 absl::StatusOr<CopySource> FindCopySource(Context& context) {

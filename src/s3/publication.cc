@@ -25,19 +25,6 @@ absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry
   return entry.status();
 }
 
-absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client) {
-  // No directory has this id, and level 1 refuses the syntax of a relative path.
-  const absl::Status status = client.GetFileInfo(MakeRelativePath(0, "")).Get().status();
-  if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-  return GetDetail(status, ErrorDetail::kNamespaceVersion);
-}
-
-absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client) {
-  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
-  if (absl::IsInvalidArgument(version.status())) return std::nullopt;
-  return version;
-}
-
 absl::StatusOr<PublishOptions> PlanPublication(Context& context, Attributes attributes) {
   const Request& request = context.request;
   PublishOptions target{.path = request.object.GetPath(),

@@ -10,7 +10,8 @@
 // again, while this gateway is suspended at any point. A request that writes or removes an object
 // therefore looks the key up, then checks that its connection is open, and then mutates on
 // condition that the key still names the same file, or has stayed absent. Otherwise all three steps
-// are repeated.
+// are repeated. For a key that ends in "/", FetchNamespaceVersion() replaces the lookup, because a
+// put or delete of that key can keep the id of its directory.
 
 namespace rackfs::s3 {
 
@@ -19,13 +20,6 @@ absl::Status CheckClientConnected(const Context& context);
 
 // Returns the file id that a lookup has found, or zero if the path is absent.
 absl::StatusOr<uint64_t> GetExpectedFileId(const absl::StatusOr<FileInfo>& entry);
-
-// Replaces the lookup for a key that ends in "/", because a put or delete of that key can keep the
-// id of its directory. Returns InvalidArgument at feature level 1, and nullopt from a master of
-// 0.2.0.
-absl::StatusOr<std::optional<uint64_t>> FetchNamespaceVersion(Client& client);
-// Returns nullopt at level 1 too.
-absl::StatusOr<std::optional<uint64_t>> FetchOptionalVersion(Client& client);
 
 // Returns the options that publish the request's object, under its If-Match or If-None-Match.
 // They would also create a missing bucket, which the blocking FencePublication() rules out.

@@ -6,7 +6,6 @@
 #include <openssl/rand.h>
 
 #include "common/check.h"
-#include "common/namespace_version.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
 #include "s3/publication.h"
@@ -181,17 +180,8 @@ absl::StatusOr<size_t> DiscardUnfinishedAttempts(Client& client, const Upload& u
     // The file gets a new id, so an attempt that is still running can no longer finish.
     ASSIGN_OR_RETURN(const FileInfo file,
                      CreateKeyedFile(client, upload, {.key = std::move(key), .is_part = true}));
-    if (const std::optional<int64_t> time = FindDigestTime(file)) {
-      // It finished after the listing. Below feature level 3 it has a new id and modification time
-      // nevertheless, and its digest is bound to the earlier time.
-      if (*time == file.modification_time_unix_ns) continue;
-      const FileUpdate update{.modification_time_unix_ns = time};
-      RETURN_IF_ERROR(
-          client.UpdateFile(FileReference::FromId(file.file_id), update).Get().status());
-    } else if (std::ranges::count(file_ids, file.file_id) == 0) {
-      // At feature level 1 the id stays, so the attempt could be acknowledged before the discard.
-      unfinished_ids.push_back(file.file_id);
-    }
+    // It can have finished after the listing.
+    if (file.attributes.empty()) unfinished_ids.push_back(file.file_id);
   }
   RETURN_IF_ERROR(DiscardFiles(client, unfinished_ids));
   return unfinished_ids.size();
@@ -212,10 +202,6 @@ absl::Status DiscardConcurrentAttempts(Client& client, const std::string& key_pr
       return true;
     }));
     if (finished_ids.empty()) return absl::OkStatus();
-    // Below feature level 3 a discard ignores `file_id`, so two attempts would discard each other.
-    // There, each has needed its own quota.
-    ASSIGN_OR_RETURN(const std::optional<uint64_t> version, FetchOptionalVersion(client));
-    if (!IsLevel3Version(version)) return absl::OkStatus();
     // An empty attempt frees no quota, so it counts as the later one.
     if (has_empty_attempt) return DiscardFiles(client, {file_id});
     RETURN_IF_ERROR(DiscardFiles(client, finished_ids, file_id));
@@ -350,12 +336,7 @@ absl::Status DiscardUpload(Context& context, const Upload& upload) {
   file_ids.push_back(upload.record.file_id);
   const absl::Status status = DiscardFiles(client, file_ids, upload.record.file_id);
   RETURN_IF_ERROR(absl::IsNotFound(status) ? MakeNoSuchUploadError() : status);
-  RETURN_IF_ERROR(MarkPartiallyApplied(DiscardParts(client, upload)));
-  // Below feature level 3 the discard ignores a missing record, so a completion may have preceded
-  // it.
-  const absl::StatusOr<FileInfo> file = client.GetFileInfo(upload.object.GetPath()).Get();
-  if (file.ok() && IsProductOfUpload(*file, upload.upload_id)) return MakeNoSuchUploadError();
-  return IsRetryable(file.status()) ? MarkPartiallyApplied(file.status()) : absl::OkStatus();
+  return MarkPartiallyApplied(DiscardParts(client, upload));
 }
 
 bool IsProductOfUpload(const FileInfo& file, const std::string& upload_id) {

@@ -69,7 +69,7 @@ absl::StatusOr<PartListing> ListStoredParts(Context& context, const Upload& uplo
                                             uint64_t start_number = 0,
                                             uint64_t max_count = kMaxPartNumber);
 
-// From feature level 3 on, lets the object use the quota of the attempts `file_ids` before they are
+// Lets the object use the quota of the attempts `file_ids` before they are
 // discarded. Adds an empty attempt at part zero, which no listing of parts includes.
 absl::Status ChargePartsAsTrash(Client& client, const Upload& upload,
                                 std::vector<uint64_t> file_ids);

@@ -1,4 +1,4 @@
-#include "common/namespace_version.h"
+#include "client/namespace_version.h"
 #include "s3/conditions.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
@@ -12,38 +12,14 @@ namespace rackfs::s3 {
 namespace {
 
 constexpr uint64_t kMaxSmallFileBytes = 256 * kKiB;
-constexpr int kMaxDirectoryAttempts = 8;
 
 absl::Status MakeDirectoryContentError() {
   return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and must be empty)");
 }
 
-absl::StatusOr<FileInfo> MarkDirectory(Client& client, const FileInfo& directory,
-                                       const Attributes& attributes,
-                                       std::optional<uint64_t> version) {
-  FileUpdate update{.set_attributes = attributes, .unchanged_since_version = version};
-  for (const auto& [key, value] : SelectHeaderAttributes(directory.attributes)) {
-    if (!attributes.contains(key)) update.removed_attribute_keys.push_back(key);
-  }
-  return client.UpdateFile(FileReference::FromId(directory.file_id), update).Get();
-}
-
-absl::StatusOr<std::optional<uint64_t>> FetchDirectoryVersion(Client& client) {
-  absl::StatusOr<std::optional<uint64_t>> version = FetchNamespaceVersion(client);
-  // At feature level 1 a removal cannot require a directory without a marker, so the deletion of
-  // the last object in a directory could undo the put of its key.
-  if (absl::IsInvalidArgument(version.status())) {
-    return MakeError(
-        "NotImplemented",
-        R"(a key that ends in "/" needs feature level 2: upgrade all servers, and run )"
-        "`rackfs raise-feature-level 2`");
-  }
-  return version;
-}
-
 // Returns ErrorReason::kFileChanged if another request has put or deleted the key since `version`.
 absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions& target,
-                                          std::optional<uint64_t> version) {
+                                          uint64_t version) {
   if (!target.overwrite || target.expected_file_id) {
     return MakeNotImplementedError(R"(a conditional write of a key that ends in "/")");
   }
@@ -55,33 +31,17 @@ absl::StatusOr<FileInfo> PublishDirectory(Context& context, const PublishOptions
                                  .attributes = target.attributes,
                                  .replaced_attribute_prefix = std::string(kHeaderAttributePrefix)};
   options.attributes[kDirectoryMarkerAttribute] = "1";
-  const bool has_feature_level_3 =
-      options.unchanged_since_version && !IsLogIndexVersion(*options.unchanged_since_version);
-  absl::StatusOr<FileInfo> directory;
-  for (int attempt = 0; attempt < kMaxDirectoryAttempts; ++attempt) {
-    RETURN_IF_ERROR(CheckClientConnected(context));
-    directory = client.CreateDirectory(target.path, options).Get();
-    if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
-    if (attempt > 0) RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
-    if (absl::IsAlreadyExists(directory.status())) {
-      return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
-    }
-    RETURN_IF_ERROR(directory.status());
-    if (has_feature_level_3) return directory;
-    directory = MarkDirectory(client, *directory, options.attributes, version);
-    if (GetReason(directory.status()) == ErrorReason::kFileChanged) return directory;
-    // A concurrent deletion of its key, or of the last object below it, can remove the directory.
-    if (!absl::IsNotFound(directory.status())) break;
-  }
-  RETURN_IF_ERROR(MarkPartiallyApplied(directory.status()));
-  return directory;
+  RETURN_IF_ERROR(CheckClientConnected(context));
+  absl::StatusOr<FileInfo> directory = client.CreateDirectory(target.path, options).Get();
+  if (!absl::IsAlreadyExists(directory.status())) return directory;
+  return MakeError("KeyConflict", "a file has the name of the directory " + target.path);
 }
 
 absl::StatusOr<ContentDigest> PutDirectory(Context& context, const PublishOptions& target) {
   ASSIGN_OR_RETURN(ContentDigest digest,
                    ReadPayload(context, [](const Buffer&) { return MakeDirectoryContentError(); }));
   RETURN_IF_ERROR(RepeatWhileChanged(context, [&]() -> absl::Status {
-    ASSIGN_OR_RETURN(const auto version, FetchDirectoryVersion(context.client));
+    ASSIGN_OR_RETURN(const uint64_t version, FetchNamespaceVersion(context.client));
     return PublishDirectory(context, target, version).status();
   }));
   return digest;
@@ -183,9 +143,9 @@ Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions 
 absl::StatusOr<FileInfo> CopyContent(Context& context, bool copies_metadata) {
   RETURN_IF_ERROR(CheckBucket(context.client, context.request.object.bucket));
   // Precedes the lookup of the source, so that a self-copy detects each change after that lookup.
-  std::optional<uint64_t> directory_version;
+  uint64_t directory_version = 0;
   if (context.request.object.IsDirectory()) {
-    ASSIGN_OR_RETURN(directory_version, FetchDirectoryVersion(context.client));
+    ASSIGN_OR_RETURN(directory_version, FetchNamespaceVersion(context.client));
   }
   ASSIGN_OR_RETURN(const CopySource source, FindCopySource(context));
   const FileInfo& file = source.file;

@@ -19,7 +19,6 @@ TIMEOUT_SECONDS = 420
 
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
-    "known_k2_released_put_overwrites_repetition.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
@@ -41,9 +40,7 @@ def mark_scripts(commands, is_strict):
                          + mark_scripts(TIMING_DEPENDENT_SCRIPTS, is_strict=False))
 def test_promise_holds(command, tmp_path):
     script, *arguments = command.split()
-    release_directory = os.environ.get("RACKFS_RELEASE_DIRECTORY", REPOSITORY / "build/releases")
-    environment = {**os.environ, "RACKFS_BINARY": str(BINARY), "PYTHONDONTWRITEBYTECODE": "1",
-                   "RACKFS_RELEASED_BINARY": f"{release_directory}/rackfs-0.1.0"}
+    environment = {**os.environ, "RACKFS_BINARY": str(BINARY), "PYTHONDONTWRITEBYTECODE": "1"}
     with open(tmp_path / "output", "w+", errors="replace") as output_file:
         status = subprocess.call(
             ["timeout", "--kill-after=20", str(TIMEOUT_SECONDS), "unshare", "--net", "--mount",

@@ -8,13 +8,11 @@ from pathlib import Path
 
 import pytest
 
-import io_uring
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import wait_until
 from mounts import open_descriptor, pause_process, run_mount, run_mount_process
 from test_mount_coherence import append_bytes, get_kernel_size
 from test_mount_expiry import has_extended_size
-from test_stored_cluster import stored_cluster  # noqa: F401
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
 
@@ -69,15 +67,3 @@ def test_lazily_unmounted_mount_seeks_to_the_new_end(shared_cluster, directory, 
             size = None
     assert size in (None, 12)
     check_promise(size == 12, "lseek(SEEK_END) failed with EIO")
-
-
-@pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
-def test_mount_at_level_1_gives_no_false_end(stored_cluster, tmp_path):  # noqa: F811
-    """With O_NONBLOCK, io_uring does not poll the file."""
-    stored_cluster.start_nodes()
-    stored_cluster.write_file("/early/growing", b"first,")
-    with (run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount,
-          open_descriptor(mount / "growing", os.O_DIRECT | os.O_NONBLOCK) as descriptor):
-        stored_cluster.run_command("append", "-", "/early/growing", stdin=b"second")
-        content = io_uring.read_range(descriptor, 100, 6)
-    check_promise(content == b"second", f"a read of an acknowledged append returned {content!r}")

@@ -12,24 +12,12 @@ from pathlib import Path
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import (BINARY, COMMAND_TIMEOUT_SECONDS, MIB, REPOSITORY, CommandLine,
-                           wait_until)
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, wait_until
+from test_upgrade import get_release_binary
 
 pytestmark = pytest.mark.known_bug
 
-RELEASE_DIRECTORY = os.environ.get("RACKFS_RELEASE_DIRECTORY", REPOSITORY / "build/releases")
-RELEASED_BINARIES = {level: f"{RELEASE_DIRECTORY}/rackfs-0.{level}.0" for level in (1, 2)}
 TOPOLOGY = ("--racks=3", "--chunkservers-per-rack=1")
-
-
-def start_upgraded_cluster(cluster, feature_level):
-    cluster.program = [RELEASED_BINARIES[feature_level]]
-    cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "100ms", "scrub.period": "5s",
-                                             "compaction.interval": "200ms"})
-    cluster.program = [BINARY]
-    cluster.stop_nodes()
-    cluster.start_nodes()
-    assert cluster.get_report("status")["feature_level"] == feature_level
 
 
 def start_nodes_except(cluster, excluded_nodes=()):
@@ -148,7 +136,7 @@ def test_restore_fails_a_writer_of_an_earlier_release(cluster):
     cluster.start_nodes(*TOPOLOGY)
     cluster.write_file("/file", b"")
     old_client = CommandLine(cluster.config_file)
-    old_client.program = [RELEASED_BINARIES[2]]
+    old_client.program = [get_release_binary("0.3.0")]
     parts = [character * MIB for character in (b"1", b"2", b"3")]
 
     with old_client.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
@@ -166,18 +154,6 @@ def test_restore_fails_a_writer_of_an_earlier_release(cluster):
 
     check_promise(writer.returncode != 0 or cluster.read_file("/file") == b"".join(parts),
                   "write exited with status 0, but /file differs from its input")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_replace_master_refuses_an_unknown_old_name_at_level_2(cluster):
-    start_upgraded_cluster(cluster, feature_level=2)
-    member = cluster.get_nodes(role="master")[0]
-
-    result = cluster.try_command("replace-master", "misspelt", member.name,
-                                 "--address", member.address, "--rack", member.rack)
-
-    assert result.returncode in (0, 1), result.stderr
-    check_promise(result.returncode != 0, "replace-master succeeded for an unknown master")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)

@@ -11,8 +11,7 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import KIB, MIB, generate_bytes, wait_until
 from replica_damage import overwrite_bytes
-from test_recovery_limits import (RELEASED_BINARIES, empty_disks, get_backup_command,
-                                  get_chunk_ids, kill_nodes, start_nodes_except, wait_for_deletion)
+from test_recovery_limits import get_chunk_ids, kill_nodes, wait_for_deletion
 
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
 
@@ -70,41 +69,3 @@ def test_damaged_compacted_chunk_blocks_no_drain_while_a_master_is_down(cluster)
     result = cluster.try_command("remove-server", server.name)
     assert result.returncode == 0 or b"drain it first" in result.stderr, result.stderr
     check_promise(result.returncode == 0, f"an unused chunk blocks the removal: {result.stderr}")
-
-
-def test_backup_at_level_2_unblocks_removal_after_a_master_restart(cluster):
-    program = cluster.program
-    cluster.program = [RELEASED_BINARIES[2]]
-    cluster.start_nodes(*TOPOLOGY, settings={"paxos.snapshot_log_size": "1KiB"})
-    cluster.program = program
-    cluster.stop_nodes()
-    cluster.start_nodes()
-    assert cluster.get_report("status")["feature_level"] == 2
-    masters = cluster.get_nodes(role="master")
-    cluster.run_command(*get_backup_command(cluster))
-    cluster.write_file("/later", generate_bytes(MIB))
-    cluster.wait_for_sealed_replicas("/later", 0)
-    server_name = cluster.audit_disks()[0][0].name
-    cluster.stop_nodes()
-    empty_disks(masters)
-    cluster.run_command("master-state", "restore", cluster.directory / "backup",
-                        "--min-restore-epoch", int(time.time()) + 86400,
-                        "--config", masters[0].config_file)
-    start_nodes_except(cluster)
-    cluster.run_command("accept-restore")
-    cluster.start_nodes()
-    # Level 2 knows the time of a restore only to within a second.
-    time.sleep(2)
-    (cluster.directory / "backup").unlink()
-    cluster.run_command(*get_backup_command(cluster))
-    cluster.run_command("drain", server_name)
-    # Otherwise the restarted masters would find the acceptance in the log.
-    for index in range(50):
-        cluster.run_command("mkdir", f"/{index:0250}")
-
-    kill_nodes(cluster, role="master")
-    cluster.start_nodes()
-
-    result = cluster.try_command("remove-server", server_name)
-    assert result.returncode == 0 or b"backup" in result.stderr, result.stderr
-    check_promise(result.returncode == 0, f"remove-server ignores the new backup: {result.stderr}")

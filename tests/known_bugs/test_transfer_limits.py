@@ -12,7 +12,6 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
 from mounts import open_descriptor
-from test_older_levels import start_released_cluster
 from test_upload_input import block_page_faults, resume_upload_from_another_image
 from traced_commands import TracedCommands
 
@@ -39,16 +38,6 @@ def test_resumed_upload_detects_an_image_with_equal_times(shared_cluster, direct
     result = resume_upload_from_another_image(shared_cluster, directory, tmp_path,
                                               "ext4_with_nanoseconds")
     check_promise(result.returncode != 0, "put stored parts of the files of two images")
-
-
-def test_overwrite_under_masters_of_0_2_0_recreates_no_removed_path(cluster):
-    start_released_cluster(cluster, "0.2.0")
-    with cluster.start_command("put", "--overwrite", "-", "/file", stdin=subprocess.PIPE) as put:
-        # This exceeds the capacity of the pipe, and `put` reads only after its lookup.
-        put.stdin.write(bytes(4 * MIB))
-        cluster.write_file("/file", b"newer")
-        cluster.run_command("rm", "/file")
-    check_promise("file" not in cluster.list_names("/"), "put recreated the removed path")
 
 
 @pytest.mark.root

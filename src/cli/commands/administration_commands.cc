@@ -164,10 +164,7 @@ void AddRaiseFeatureLevelCommand(Command& root) {
     }
     proto::AdministrationRequest request;
     request.mutable_raise_feature_level()->set_feature_level(level);
-    const absl::Status status = AdministerCluster(client, request).Get().status();
-    return absl::IsUnimplemented(status)
-               ? absl::FailedPreconditionError("the leading master has release 0.1.0; upgrade it")
-               : status;
+    return AdministerCluster(client, request).Get().status();
   });
 }
 

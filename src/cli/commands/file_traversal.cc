@@ -3,7 +3,6 @@
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/hash/hash.h>
 
 #include "cli/commands/remote_path.h"
 #include "cli/output.h"
@@ -22,36 +21,20 @@ class FileTraversal {
   absl::StatusOr<TraversalResult> VisitFiles() {
     proto::ListMovedFiles request;
     request.set_path(path_);
-    const absl::StatusOr<proto::MovedFiles> start = ListMovedFiles(client_, request).Get();
-    if (!absl::IsUnimplemented(start.status())) RETURN_IF_ERROR(start.status());
+    ASSIGN_OR_RETURN(const proto::MovedFiles start, ListMovedFiles(client_, request).Get());
     ASSIGN_OR_RETURN(grantor_names_, ListGrantors());
-    may_have_hidden_uploads_ =
-        start.ok() ? start->may_have_hidden_uploads() : !grantor_names_.empty();
-    ASSIGN_OR_RETURN(const size_t digest, WalkPath());
-    if (root_.ok() && !root_->is_directory) return FinishTraversal(/*may_miss_moves=*/false);
-    if (start.ok()) {
-      request.set_after_version(start->current_version());
+    RETURN_IF_ERROR(WalkPath());
+    if (!root_.ok() || root_->is_directory) {
+      request.set_after_version(start.current_version());
       if (root_.ok()) request.set_directory_id(root_->file_id);
-      const absl::Status status = VisitMovedFiles(request);
-      if (!absl::IsUnimplemented(status)) {
-        RETURN_IF_ERROR(status);
-        return FinishTraversal(/*may_miss_moves=*/false);
-      }
+      RETURN_IF_ERROR(VisitMovedFiles(request));
     }
-    // If no directory has changed between two walks, the first one has seen a single state.
-    is_first_walk_ = false;
-    ASSIGN_OR_RETURN(const size_t second_digest, WalkPath());
-    return FinishTraversal(digest != second_digest);
+    if (!is_found_) return root_.status();
+    return start.may_have_hidden_uploads() ? TraversalResult::kUploadsHidden
+                                           : TraversalResult::kComplete;
   }
 
  private:
-  absl::StatusOr<TraversalResult> FinishTraversal(bool may_miss_moves) const {
-    if (!is_found_) return root_.status();
-    if (may_miss_moves) return TraversalResult::kNamespaceChanged;
-    if (has_unlisted_files_) return TraversalResult::kListingUnsupported;
-    return may_have_hidden_uploads_ ? TraversalResult::kUploadsHidden : TraversalResult::kComplete;
-  }
-
   // Returns the teams whose files at or below `path_` the caller can read only through a grant.
   absl::StatusOr<std::vector<std::string>> ListGrantors() {
     ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path_));
@@ -82,9 +65,7 @@ class FileTraversal {
     return names;
   }
 
-  // Returns a hash of the entries, and of the modification times of the directories.
-  absl::StatusOr<size_t> WalkPath() {
-    digest_ = 0;
+  absl::Status WalkPath() {
     root_ = client_.GetFileInfo(path_).Get();
     if (!absl::IsNotFound(root_.status())) RETURN_IF_ERROR(root_.status());
     if (root_.ok()) RETURN_IF_ERROR(WalkTree({.path = path_}, *root_));
@@ -94,8 +75,7 @@ class FileTraversal {
       // For a team, the trash of the root is only its own.
       for (const std::string& name : grantor_names_) RETURN_IF_ERROR(WalkTrash("/" + name));
     }
-    if (is_first_walk_) RETURN_IF_ERROR(VisitUploads());
-    return digest_;
+    return VisitUploads();
   }
 
   absl::Status WalkTrash(const std::string& path) {
@@ -111,17 +91,10 @@ class FileTraversal {
 
   absl::Status WalkTree(const FileName& name, const FileInfo& root) {
     is_found_ = true;
-    digest_ =
-        absl::HashOf(digest_, root.file_id, root.is_directory ? root.modification_time_unix_ns : 0);
     if (!root.is_directory) return VisitFile(name, root.file_id);
-    // A master of version 0.1.0 ignores the id, and refuses the empty path.
-    FileReference directory = FileReference::FromId(root.file_id);
-    if (!name.trash_id) directory.path = name.path;
+    const FileReference directory = FileReference::FromId(root.file_id);
     for (std::optional<std::string> start_after = ""; start_after;) {
       const auto page = client_.ListDirectory(directory, {*start_after}).Get();
-      if (name.trash_id && absl::IsInvalidArgument(page.status())) {
-        return ReportUnlistedFiles(FormatFileName(name));
-      }
       // The directory has been purged since it was listed.
       if (absl::IsNotFound(page.status())) break;
       RETURN_IF_ERROR(page.status());
@@ -138,15 +111,13 @@ class FileTraversal {
     ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path_));
     const std::string prefix = components.empty() ? "" : JoinPath(components) + "/";
     for (std::optional<uint64_t> start_after = 0; start_after;) {
-      const absl::StatusOr<UploadPage> page = client_.ListUploads(*start_after).Get();
-      if (absl::IsUnimplemented(page.status())) return ReportUnlistedFiles("unfinished uploads");
-      RETURN_IF_ERROR(page.status());
-      for (const UploadEntry& entry : page->entries) {
+      ASSIGN_OR_RETURN(const UploadPage page, client_.ListUploads(*start_after).Get());
+      for (const UploadEntry& entry : page.entries) {
         if (!(entry.target_path + "/").starts_with(prefix)) continue;
         RETURN_IF_ERROR(
             VisitFile({.path = entry.target_path, .is_upload = true}, entry.file.file_id));
       }
-      start_after = page->next_start_after;
+      start_after = page.next_start_after;
     }
     return absl::OkStatus();
   }
@@ -169,26 +140,13 @@ class FileTraversal {
     return visited_ids_.insert(file_id).second ? visit_file_(name, file_id) : absl::OkStatus();
   }
 
-  // The traversal continues, so that it stays usable during an upgrade.
-  absl::Status ReportUnlistedFiles(const std::string& description) {
-    if (is_first_walk_) {
-      has_unlisted_files_ = true;
-      PrintError("not checked, because a master of version 0.1.0 cannot list it: " + description);
-    }
-    return absl::OkStatus();
-  }
-
   Client& client_;
   const std::string& path_;
   const FileVisitor& visit_file_;
   absl::StatusOr<FileInfo> root_;
   absl::flat_hash_set<uint64_t> visited_ids_;
   std::vector<std::string> grantor_names_;
-  size_t digest_ = 0;
-  bool may_have_hidden_uploads_ = false;
   bool is_found_ = false;
-  bool has_unlisted_files_ = false;
-  bool is_first_walk_ = true;
 };
 
 }  // namespace

@@ -27,10 +27,6 @@ using FileVisitor = std::function<absl::Status(const FileName& name, uint64_t fi
 
 enum class TraversalResult {
   kComplete,
-  // A file can have been moved past the traversal. Only with masters before release 0.3.0.
-  kNamespaceChanged,
-  // A master of release 0.1.0 lists neither uploads nor the entries of a directory in the trash.
-  kListingUnsupported,
   // A team that has granted access may have uploads, which its grantees cannot read.
   kUploadsHidden,
 };

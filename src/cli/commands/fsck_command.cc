@@ -159,15 +159,7 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
   absl::Status omission = jobs.Finish();
   if (!traversal.ok()) omission = traversal.status();
   if (!absl::IsUnknown(omission) && !report.HasLostData()) RETURN_IF_ERROR(omission);
-  if (omission.ok() && *traversal == TraversalResult::kNamespaceChanged) {
-    omission = absl::FailedPreconditionError(absl::StrFormat(
-        "%s changed during the check, which can have missed moved files; repeat it without such "
-        "changes, or after upgrading all masters to 0.3.0",
-        path));
-  } else if (omission.ok() && *traversal == TraversalResult::kListingUnsupported) {
-    omission = absl::FailedPreconditionError(absl::StrFormat(
-        "the check of %s is incomplete; repeat it after upgrading the masters of 0.1.0", path));
-  } else if (omission.ok() && *traversal == TraversalResult::kUploadsHidden) {
+  if (omission.ok() && *traversal == TraversalResult::kUploadsHidden) {
     omission = absl::FailedPreconditionError(absl::StrFormat(
         "the check of %s is incomplete, because a grant does not cover the unfinished uploads of "
         "other teams; repeat it with a key of the owner or the administrator",

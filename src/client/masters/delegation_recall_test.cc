@@ -313,20 +313,12 @@ TEST_F(DelegationExpiryTest, ReadRightEndsBeforeTheFileLeavesTheTrash) {
 
 class ExpectedDirectoryTest : public ClientCoreTest {
  protected:
-  ExpectedDirectoryTest() : ClientCoreTest(MakeLevel2Options()) {}
-
-  static SimulatedClusterOptions MakeLevel2Options() {
-    SimulatedClusterOptions options;
-    options.master.control.initial_feature_level = kFeatureLevel2;
-    return options;
-  }
-
   FileId CreateDirectory(const std::string& path) {
     return RunTask(core_.CreateDirectory(path, {})).value().file_id;
   }
 };
 
-TEST_F(ExpectedDirectoryTest, ReplacementAndMoveNeverBothSucceedAtLevel2) {
+TEST_F(ExpectedDirectoryTest, ReplacementAndMoveNeverBothSucceed) {
   // Like a mount, which is the sender of such conditions.
   const auto delegation = RunTask(core_.AcquireDelegation(CreateDirectory("/held"), [] {})).value();
   for (int round = 0; round < 40; ++round) {
@@ -347,7 +339,7 @@ TEST_F(ExpectedDirectoryTest, ReplacementAndMoveNeverBothSucceedAtLevel2) {
   }
 }
 
-TEST_F(ExpectedDirectoryTest, RemovalKeepsAnotherDirectoryAtLevel2) {
+TEST_F(ExpectedDirectoryTest, RemovalKeepsAnotherDirectory) {
   const FileId other_id = CreateDirectory("/other");
   const FileId file_id = CreateDirectory("/directory");
   const auto remove_directory = [&](FileId expected_id) {

@@ -117,9 +117,7 @@ MasterClient::MasterClient(Runtime& runtime, RpcClient& rpc, RequestBudget& retr
 
 Task<absl::StatusOr<proto::MutationResponse>> MasterClient::SendMutation(
     const proto::MutationRequest& request, MasterCallOptions options) {
-  // Below feature level 3, the leader checks the version of a directory only outside a batch.
-  if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes ||
-      request.create_directory().has_unchanged_since_version()) {
+  if (!IsBatchable(request) || request.ByteSizeLong() > kMaxBatchedMutationBytes) {
     co_return co_await CallWithCredit(kMutateMethod, request, /*needs_leader=*/true, options);
   }
   CO_RETURN_IF_ERROR(ValidateStrings(request));

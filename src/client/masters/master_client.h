@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -78,10 +77,6 @@ class MasterClient {
 
   // For the `history_version` of a reply that has bypassed this class.
   void ObserveHistory(uint64_t history_version);
-
-  // Counts the replies to unbatched mutations from leaders before release 0.3.0, which have no
-  // `history_version`. Increases before the caller gets such a reply. Thread-safe.
-  uint64_t GetLegacyReplyCount() const { return legacy_reply_count_; }
 
  private:
   struct Master {
@@ -235,10 +230,12 @@ class MasterClient {
     RecordCompletion(index, reply.status(), is_query);
     if (!reply.ok()) co_return reply.status();
     if constexpr (requires { &Response::history_version; }) {
-      if (reply->header.has_history_version()) ObserveHistory(reply->header.history_version());
-    }
-    if constexpr (std::is_same_v<Response, proto::MutationResponse>) {
-      if (!reply->header.has_history_version()) ++legacy_reply_count_;
+      if (!reply->header.has_history_version()) {
+        co_return absl::FailedPreconditionError(
+            "this client needs masters of release 0.3.0 or later; upgrade them: address=" +
+            address);
+      }
+      ObserveHistory(reply->header.history_version());
     }
     if (!is_query) CO_RETURN_IF_ERROR(GetUnloggedError(reply->header));
     co_return std::move(reply->header);
@@ -277,7 +274,6 @@ class MasterClient {
   std::optional<uint64_t> history_version_;
   uint64_t rollback_count_ = 0;
   std::function<void()> rollback_handler_;
-  std::atomic<uint64_t> legacy_reply_count_ = 0;
   RequestBatcher query_batcher_;
   RequestBatcher mutation_batcher_;
   BacklogLimiter query_limiter_;

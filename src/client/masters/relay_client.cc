@@ -31,15 +31,6 @@ Task<absl::Status> RelayClient::CallRelay(uint16_t method_id, Address address,
   relay_request.set_request(request.SerializeAsString());
   const auto reply =
       co_await rpc_.Call(kRelayMethod, address, std::move(relay_request), {deadline});
-  if (absl::IsUnimplemented(reply.status())) {
-    // That master may have become the leader, which only a direct request shows.
-    relay_end_time_ = TimePoint::min();
-    co_return WithReason(
-        absl::UnavailableError("the leader does not answer, and relaying needs release 0.3.0: "
-                               "address=" +
-                               address),
-        ErrorReason::kNotLeader);
-  }
   CO_RETURN_IF_ERROR(reply.status());
   CO_RETURN_IF_ERROR(DecodeError(reply->header.error()));
   if (response.ParseFromString(reply->header.response())) co_return absl::OkStatus();

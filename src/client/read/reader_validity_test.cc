@@ -5,23 +5,15 @@
 namespace rackfs {
 namespace {
 
-class StagingFenceTest : public ClientCoreTest, public testing::WithParamInterface<FeatureLevel> {
+class StagingFenceTest : public ClientCoreTest {
  protected:
-  static SimulatedClusterOptions MakeClusterOptions() {
-    SimulatedClusterOptions options;
-    options.master.control.initial_feature_level = GetParam();
-    return options;
-  }
-
-  StagingFenceTest() : ClientCoreTest(MakeClusterOptions()) {}
-
   FileReference CreateStagingFile(const std::string& key) {
     return FileReference::FromId(
         RunTask(core_.CreateStagingFile({{.path = "/file"}, key})).value().file_id);
   }
 };
 
-TEST_P(StagingFenceTest, ReaderReturnsNoOverwrittenBytesAfterThePublication) {
+TEST_F(StagingFenceTest, ReaderReturnsNoOverwrittenBytesAfterThePublication) {
   const FileReference file = CreateStagingFile("");
   ASSERT_OK(RunTask(core_.WriteAt(file, 0, Buffer::CopyFrom("old"))));
   ASSERT_OK_AND_ASSIGN(const auto reader, RunTask(core_.OpenReader(file)));
@@ -32,14 +24,6 @@ TEST_P(StagingFenceTest, ReaderReturnsNoOverwrittenBytesAfterThePublication) {
   ASSERT_OK(RunTask(core_.Close()));
   ExpectContent("/file", "new");
 }
-
-TEST_P(StagingFenceTest, UploadsOfTheFirstReleaseDoNotShareAStagingFile) {
-  EXPECT_NE(CreateStagingFile("rackfs-upload-1/key").file_id,
-            CreateStagingFile("rackfs-upload-1/key").file_id);
-}
-
-INSTANTIATE_TEST_SUITE_P(FeatureLevels, StagingFenceTest,
-                         testing::Values(kFeatureLevel1, kFeatureLevel2, kMaxFeatureLevel));
 
 TEST_F(ClientCoreTest, ReaderFailsOnceItsLockSessionHasExpired) {
   WriteRandomFile("/file", 100);

@@ -13,7 +13,6 @@
 #include "client/write/small_file_writer.h"
 #include "common/coverage_probe.h"
 #include "common/crc32c.h"
-#include "common/namespace_version.h"
 
 namespace rackfs {
 namespace {
@@ -137,8 +136,7 @@ class Upload {
     // Every byte of that version, whichever upload has staged it, was read before this check.
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
 
-    // At feature level 1, an earlier upload still has the id of the staging file. A concatenation
-    // checks the version, and gives the published file another id.
+    // Unlike a publication, a concatenation checks the version of the staging file.
     absl::StatusOr<FileInfo> file = co_await executor_.StartOperation(
         core_.Concatenate({{staging_file, {0, size_}, *version}}, std::move(target), {staging_id},
                           context_.options.stop_token));
@@ -330,7 +328,7 @@ Task<absl::StatusOr<FileInfo>> UploadToWriter(TransferContext context, UploadSou
 
 void ExpectNoRemoval(const absl::Status& lookup_status, PublishOptions& target) {
   const std::optional<uint64_t> version = GetDetail(lookup_status, ErrorDetail::kNamespaceVersion);
-  if (version && !IsLogIndexVersion(*version) && !target.absent_since_version) {
+  if (version && !target.absent_since_version) {
     target.absent_since_version = version;
     // An upload can outlast the history of removals.
     target.ignores_evicted_removals = true;

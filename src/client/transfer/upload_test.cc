@@ -11,20 +11,12 @@ namespace {
 constexpr uint64_t kSegmentBytes = 100'000;
 constexpr uint64_t kFileBytes = 4 * kSegmentBytes;
 
-class UploadTest : public ClientCoreTest, public testing::WithParamInterface<FeatureLevel> {
+class UploadTest : public ClientCoreTest {
  protected:
   using Result = absl::StatusOr<FileInfo>;
 
-  UploadTest() : ClientCoreTest(MakeClusterOptions()) {}
-
   // The coroutines of the client refer to the members.
   ~UploadTest() override { world_.KillProcesses(); }
-
-  static SimulatedClusterOptions MakeClusterOptions() {
-    SimulatedClusterOptions options;
-    options.master.control.initial_feature_level = GetParam();
-    return options;
-  }
 
   // The read of the source at `pause_offset` takes `pause`.
   Promise<Result> StartUpload(uint64_t pause_offset = kToEndOfFile, Duration pause = 2min) {
@@ -71,7 +63,7 @@ class UploadTest : public ClientCoreTest, public testing::WithParamInterface<Fea
   uint64_t resumed_bytes_ = 0;
 };
 
-TEST_P(UploadTest, PausedUploadDoesNotChangeTheFileThatItsRepetitionHasPublished) {
+TEST_F(UploadTest, PausedUploadDoesNotChangeTheFileThatItsRepetitionHasPublished) {
   const Buffer expected = file_.content;
   const auto paused = StartUpload(/*pause_offset=*/kSegmentBytes);
   ASSERT_OK(WaitForResult(StartUpload()));
@@ -86,7 +78,7 @@ TEST_P(UploadTest, PausedUploadDoesNotChangeTheFileThatItsRepetitionHasPublished
   EXPECT_TRUE(RunTask(core_.ListUploads()).value().entries.empty());
 }
 
-TEST_P(UploadTest, OnlyOneOfTwoOverlappingUploadsPublishes) {
+TEST_F(UploadTest, OnlyOneOfTwoOverlappingUploadsPublishes) {
   const auto first = StartUpload(/*pause_offset=*/kSegmentBytes, 10s);
   const auto second = StartUpload(/*pause_offset=*/2 * kSegmentBytes, 20s);
 
@@ -98,7 +90,7 @@ TEST_P(UploadTest, OnlyOneOfTwoOverlappingUploadsPublishes) {
   ExpectContent("/file", file_.content.GetView());
 }
 
-TEST_P(UploadTest, RangeThatIsLostDuringTheUploadIsWrittenAgain) {
+TEST_F(UploadTest, RangeThatIsLostDuringTheUploadIsWrittenAgain) {
   const auto upload = StartUpload(/*pause_offset=*/kSegmentBytes);
   LoseFirstBlock(GetStagingFile());
 
@@ -107,7 +99,7 @@ TEST_P(UploadTest, RangeThatIsLostDuringTheUploadIsWrittenAgain) {
   ExpectContent("/file", file_.content.GetView());
 }
 
-TEST_P(UploadTest, StagedDataThatIsLostIsNotPublished) {
+TEST_F(UploadTest, StagedDataThatIsLostIsNotPublished) {
   const auto writer = core_.CreateFile({.path = "/file"});
   ASSERT_OK(RunTask(writer->Write(file_.content)));
   ASSERT_OK(RunTask(writer->Flush()));
@@ -122,14 +114,14 @@ TEST_P(UploadTest, StagedDataThatIsLostIsNotPublished) {
   EXPECT_TRUE(absl::IsNotFound(RunTask(core_.GetFileInfo("/file")).status()));
 }
 
-TEST_P(UploadTest, ChecksumOfALostFileIsAnError) {
+TEST_F(UploadTest, ChecksumOfALostFileIsAnError) {
   ASSERT_OK(WaitForResult(StartUpload()));
   LoseFirstBlock("/file");
 
   EXPECT_TRUE(absl::IsDataLoss(RunTask(core_.ComputeChecksum("/file")).status()));
 }
 
-TEST_P(UploadTest, UploadThatFindsTheClusterFullFreesItsSpace) {
+TEST_F(UploadTest, UploadThatFindsTheClusterFullFreesItsSpace) {
   const auto upload = StartUpload(/*pause_offset=*/kSegmentBytes);
   for (const ServerNode& node : cluster_.GetNodes()) {
     if (!node.is_master) node.disks.front()->GetConditions().is_full = true;
@@ -139,9 +131,6 @@ TEST_P(UploadTest, UploadThatFindsTheClusterFullFreesItsSpace) {
 
   EXPECT_TRUE(RunTask(core_.ListUploads()).value().entries.empty());
 }
-
-INSTANTIATE_TEST_SUITE_P(FeatureLevels, UploadTest,
-                         testing::Values(kFeatureLevel1, kFeatureLevel2));
 
 }  // namespace
 }  // namespace rackfs

@@ -217,8 +217,6 @@ Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
   is_congested_ = reply.ok() && reply->header.is_congested();
   if (observer_ != nullptr) observer_->NotifyAll();
   if (reply.ok()) co_return std::clamp<uint64_t>(reply->header.length(), 1, byte_count);
-  // A 0.1.0 server has no credits.
-  if (absl::IsUnimplemented(reply.status())) co_return byte_count;
   if (status_.ok()) HandleError(reply.status());
   co_return 0;
 }

@@ -70,7 +70,6 @@ class KernelSizes {
   // Must precede the first descriptor. `device` is the descriptor of the FUSE session.
   void SetDevice(int device) { device_ = device; }
 
-  // `delegation` is null at feature level 1.
   void AddDescriptor(uint64_t file_id, uint64_t node_id,
                      const std::shared_ptr<ReadDelegation>& delegation);
   void RemoveDescriptor(uint64_t file_id, uint64_t node_id);

@@ -58,9 +58,8 @@ bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>
   const auto is_behind = [](const MemberStatus& master) {
     return !master.is_reachable || !master.IsUpToDate();
   };
-  const FeatureLevel level = log.GetClusterState().GetFeatureLevel();
   const bool is_salvage = std::ranges::any_of(ranges, &CompactionRange::is_in_damaged_chunk);
-  return (is_salvage ? level == kFeatureLevel2 : is_space_scarce || level < kFeatureLevel3) &&
+  return is_space_scarce && !is_salvage &&
          std::ranges::any_of(log.GetLog().GetMemberStatuses(), is_behind);
 }
 
@@ -102,9 +101,6 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
   // Each copy has read its predecessor.
   ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {});
   CO_RETURN_IF_ERROR(co_await last_replica.VerifyReplica(chunk_));
-  if (MustWaitForMaster(log_, ranges_, /*is_space_scarce=*/false)) {
-    co_return absl::UnavailableError("a master is behind");
-  }
   co_await SwapRanges(std::move(crc32cs));
   co_return absl::OkStatus();
 }

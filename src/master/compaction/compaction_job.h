@@ -10,10 +10,8 @@
 
 namespace rackfs {
 
-// Returns true if `ranges` must wait for a master that is behind. Below feature level 3 nothing
-// keeps their source chunks, so a recovery from that master would lose the files. From level 3 on
-// they are kept, so the copies would only add to a shortage of space. A damaged chunk waits
-// only at level 2, where repair copies its intact blocks: level 1 has no other way to save them.
+// Returns true if `ranges` must wait for a master that is behind. Their source chunks are kept for
+// it, so the copies would only add to a shortage of space. A damaged chunk never waits.
 bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges,
                        bool is_space_scarce);
 

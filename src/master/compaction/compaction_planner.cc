@@ -33,9 +33,7 @@ void CompactionPlanner::ListFiles() {
   inode_cursor_ =
       state_.ScanFiles(inode_cursor_, kInodesPerSlice, [&](const proto::FileInfo& file) {
         highest_version_ = std::max(highest_version_, file.version());
-        if (file.version() <= options_.max_version &&
-            (file.retain_until_unix_ms() <= options_.time_unix_ms ||
-             state_.GetClusterState().HasFeatureLevel(kFeatureLevel3))) {
+        if (file.version() <= options_.max_version) {
           pending_file_ids_.push_back(file.file_id());
         }
       });

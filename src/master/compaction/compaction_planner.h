@@ -39,8 +39,6 @@ class CompactionPlanner {
     uint64_t chunk_bytes = 0;
     // Files with a higher version count as being written.
     uint64_t max_version = 0;
-    // Below feature level 3, files that are locked at this time are skipped.
-    int64_t time_unix_ms = 0;
     std::function<bool(ChunkId)> is_chunk_readable;
     // The space that the copies of shared extents of damaged chunks may take.
     uint64_t salvage_bytes = 0;

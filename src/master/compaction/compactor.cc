@@ -77,7 +77,6 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   const uint64_t salvage_bytes = ComputeWritableBytes(context) / kSalvageSpaceDivisor;
   CompactionPlanner planner(log_.GetState(), {.chunk_bytes = settings_.chunk_bytes,
                                               .max_version = idle_version_,
-                                              .time_unix_ms = log_.GetCommandTimeMs(),
                                               .is_chunk_readable = is_chunk_readable,
                                               .salvage_bytes = salvage_bytes});
   absl::erase_if(unreadable_sources_, [&](const ExtentSource& source) {

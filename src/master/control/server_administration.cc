@@ -153,16 +153,9 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     auto entry = deletions.lower_bound(next_chunk_id);
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
-      if (context.GetChunks().FindChunk(entry->first) != nullptr) {
-        if (!deletion_checker.CheckReleasable(disk, entry->first, entry->second))
-          kept_chunk_ids.push_back(entry->first);
-      } else if (deletion_checker.MayMasterLackCompaction(entry->first, entry->second)) {
-        add_replica([&] {
-          return absl::StrFormat(
-              "a master that is behind may need the replica of chunk %016x; start or replace the "
-              "master that `rackfs status` reports",
-              entry->first);
-        });
+      if (context.GetChunks().FindChunk(entry->first) != nullptr &&
+          !deletion_checker.CheckReleasable(disk, entry->first, entry->second)) {
+        kept_chunk_ids.push_back(entry->first);
       }
     }
     if (entry == deletions.end()) break;

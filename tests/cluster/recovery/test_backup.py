@@ -7,9 +7,8 @@ import time
 
 import pytest
 
-from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, RETRYABLE_EXIT_STATUS, wait_until
+from local_cluster import COMMAND_TIMEOUT_SECONDS, RETRYABLE_EXIT_STATUS, wait_until
 from monitoring import get_metrics
-from test_upgrade import get_release_binary
 from traced_commands import TracedCommands
 
 
@@ -83,12 +82,8 @@ def test_backup_does_not_replace_another_file(cluster, backup_command, tmp_path)
     assert (tmp_path / "backup").read_text() == "other content"
 
 
-@pytest.mark.parametrize("release", [None, pytest.param("0.1.0", marks=pytest.mark.upgrade),
-                                     pytest.param("0.2.0", marks=pytest.mark.upgrade)])
-def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path, release):
-    cluster.program = [get_release_binary(release) if release else BINARY]
+def test_superseded_backup_does_not_remain_at_its_path(cluster, tmp_path):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.program = [BINARY]
     command = ("master-state", "backup", "--config",
                cluster.get_nodes(role="master")[0].config_file)
     path = tmp_path / "backup"

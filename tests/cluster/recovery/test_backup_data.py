@@ -4,12 +4,8 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from local_cluster import BINARY, MIB, generate_bytes, wait_until
-from replica_damage import overwrite_bytes
 from test_master_recovery import empty_data_directories, start_restored_cluster
-from test_upgrade import get_release_binary
 
 TOPOLOGY = ("--racks=3", "--chunkservers-per-rack=1")
 SETTINGS = {"gc.deletion_delay": "100ms", "compaction.interval": "200ms"}
@@ -105,16 +101,6 @@ def start_selected_nodes(cluster, binary, nodes):
             os.rename(cluster.directory / f"{node.name}.hidden", node.config_file)
 
 
-def seed_older_backup_of_0_2_0(cluster):
-    """Leaves masters of this release running, and the chunkservers stopped."""
-    cluster.program = [get_release_binary("0.2.0")]
-    cluster.start_nodes(*TOPOLOGY, settings=SETTINGS)
-    back_up_a_growing_chunk(cluster)
-    cluster.program = [BINARY]
-    seed_masters(cluster, "older")
-    start_selected_nodes(cluster, BINARY, cluster.get_nodes(role="master"))
-
-
 def test_status_reports_a_lost_chunk_of_the_latest_backup(cluster):
     cluster.start_nodes(*TOPOLOGY, settings=SETTINGS)
     replica_files = write_file_in_sparse_chunk(cluster)
@@ -144,31 +130,6 @@ def test_survivor_that_was_down_beyond_the_trash_lifetime_keeps_a_compacted_file
     recover_masters(cluster, survivor)
 
     assert cluster.read_file("/file") == CONTENT
-
-
-@pytest.mark.upgrade
-def test_survivor_at_level_1_keeps_a_file_that_left_a_damaged_chunk(cluster):
-    cluster.program = [get_release_binary("0.1.0")]
-    cluster.start_nodes(*TOPOLOGY, settings={**SETTINGS, "scrub.period": "5s"})
-    cluster.program = [BINARY]
-    cluster.stop_nodes()
-    cluster.start_nodes()
-    content = generate_bytes(MIB)
-    size = MIB * 3 // 4
-    cluster.write_file("/file", content)
-    cluster.run_command("truncate", "/file", f"--size={size}")
-    chunk_ids = get_chunk_ids(cluster, "/file")
-    replica_files = cluster.wait_for_sealed_replicas("/file", 0)
-    survivor = kill_follower(cluster)
-    for replica_file in replica_files:
-        overwrite_bytes(replica_file, replica_file.read_bytes().index(content[-32:]), bytes(32))
-    wait_until(lambda: get_chunk_ids(cluster, "/file") != chunk_ids)
-    # Exceeds the time that a deletion takes.
-    time.sleep(4)
-
-    recover_masters(cluster, survivor)
-
-    assert cluster.read_file("/file") == content[:size]
 
 
 def test_dead_server_is_removable_after_a_restore_only_after_a_new_backup(cluster):
@@ -204,20 +165,6 @@ def test_new_backup_frees_a_purged_chunk_that_grew_after_the_restored_state(clus
 
     wait_until(lambda: get_chunk_counts(cluster)["pending_deletions"] == 0)
     assert not cluster.audit_disks()
-
-
-@pytest.mark.upgrade
-def test_restore_is_accepted_only_after_the_upgrade_of_chunkservers_of_0_2_0(cluster):
-    seed_older_backup_of_0_2_0(cluster)
-    start_selected_nodes(cluster, get_release_binary("0.2.0"), cluster.get_nodes())
-
-    assert "upgrade them all" in cluster.get_error("accept-restore")
-
-    cluster.stop_nodes()
-    start_restored_cluster(cluster)
-    cluster.wait_for_sealed_replicas("/first", 0)
-    restore_backup(cluster, "later")
-    assert cluster.read_file("/first") == 2 * PART
 
 
 def test_frozen_cluster_reports_no_verification_of_missing_data(cluster):

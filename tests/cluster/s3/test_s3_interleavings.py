@@ -11,7 +11,6 @@ import pytest
 from local_cluster import KIB, wait_until
 from mounts import pause_process
 from s3_gateway import Gateway, read_response
-from test_older_levels import start_released_cluster, start_upgraded_cluster
 
 STEP_SECONDS = 0.03
 
@@ -104,39 +103,6 @@ def test_overtaken_repetition_of_a_part_does_not_exceed_the_quota(cluster, tmp_p
         wait_until(lambda: cluster.get_report("uploads", "list", "/bucket")[0]["size"] == 10)
 
 
-@pytest.mark.upgrade
-def test_simultaneous_repetitions_of_a_part_at_level_2_leave_one(cluster):
-    start_upgraded_cluster(cluster, "0.2.0")
-    with repeat_part_twice(cluster, (20, 20)) as (upload, gateways, connections):
-        with pause_process(gateways[0].process), pause_process(gateways[1].process):
-            for connection in connections:
-                connection.send(bytes(20))
-            advance_until(cluster, lambda: all(map(has_response, connections)), *gateways)
-        assert 200 in [read_response(connection)[0] for connection in connections]
-        parts = gateways[0].create_client().list_parts(**upload).get("Parts", [])
-        assert [part["Size"] for part in parts] == [20]
-
-
-@pytest.mark.upgrade
-def test_refused_part_at_level_1_discards_no_running_attempt(cluster, tmp_path):
-    start_upgraded_cluster(cluster, "0.1.0")
-    cluster.run_command("rm", "-r", "/bucket")
-    cluster.run_command("team", "add", "bucket", "--client-config", tmp_path / "team")
-    cluster.run_command("team", "quota", "bucket", "--bytes=100")
-    with Gateway(cluster) as gateway:
-        s3, upload = gateway.create_client(), {"Bucket": "bucket", "Key": "key"}
-        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
-        target = f"/bucket/key?partNumber=1&uploadId={upload['UploadId']}"
-        connection = gateway.start_request("PUT", target, None, {"Content-Length": "10",
-                                                                 "Expect": "100-continue"})
-        assert connection.sock.recv(KIB) == b"HTTP/1.1 100 Continue\r\n\r\n"
-        # Nothing fences the first attempt, so a discard could also follow its response.
-        refused_status = gateway.send_request("PUT", target, bytes(101))[0]
-        connection.send(bytes(10))
-        assert (refused_status, read_response(connection)[0]) == (403, 200)
-        assert [part["Size"] for part in s3.list_parts(**upload)["Parts"]] == [10]
-
-
 def test_abandoned_repetition_of_a_part_replaces_no_acknowledged_one(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
@@ -164,78 +130,22 @@ def test_abandoned_repetition_of_a_part_replaces_no_acknowledged_one(cluster):
         assert (read_response(later)[0], get_part_size()) in ((200, 30), (409, 20))
 
 
-def recreate_directory_during_delete(cluster, key="directory/key", step_count=0):
-    """Returns the entries of /bucket after a delete whose emptied directory was made again."""
-    with Gateway(cluster) as gateway:
-        assert gateway.send_request("PUT", f"/bucket/{key}", b"")[0] == 200
-        with pause_process(gateway.process):
-            connection = gateway.start_request("DELETE", f"/bucket/{key}")
-            advance_until(cluster, lambda: cluster.get_report("trash", "list", "/bucket"), gateway)
-            for _ in range(step_count):
-                advance_gateways(cluster, gateway)
-            # Below level 3, the leader would remove the directory only after 5 s.
-            cluster.try_command("rm", "-r", "/bucket/directory")
-            cluster.run_command("mkdir", "/bucket/directory")
-        assert read_response(connection)[0] == 204
-    return cluster.list_names("/bucket")
-
-
 def test_delete_keeps_a_later_directory(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
-    assert recreate_directory_during_delete(cluster) == ["directory"]
+    with Gateway(cluster) as gateway:
+        assert gateway.send_request("PUT", "/bucket/directory/key", b"")[0] == 200
+        with pause_process(gateway.process):
+            connection = gateway.start_request("DELETE", "/bucket/directory/key")
+            advance_until(cluster, lambda: cluster.get_report("trash", "list", "/bucket"), gateway)
+            cluster.run_command("mkdir", "/bucket/directory")
+        assert read_response(connection)[0] == 204
+    assert cluster.list_names("/bucket") == ["directory"]
 
 
-@pytest.mark.upgrade
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_delete_below_level_3_keeps_a_later_directory(cluster, release):
-    start_upgraded_cluster(cluster, release)
-    for key, step_count in ("directory/key", 0), ("directory/key", 1), ("directory/child/key", 0):
-        assert recreate_directory_during_delete(cluster, key, step_count) == ["directory"]
-        cluster.run_command("trash", "purge", "/bucket")
-
-
-@pytest.mark.upgrade
-@pytest.mark.parametrize("release, size", [("0.1.0", 1), ("0.2.0", 1), ("0.2.0", 300 * KIB)])
-def test_abandoned_put_below_level_3_does_not_recreate_a_deleted_key(cluster, release, size):
-    start_upgraded_cluster(cluster, release)
-    with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
-        for step_count in range(6):
-            connection = paused_gateway.start_request("PUT", "/bucket/key", bytes(size - 1),
-                                                      {"Content-Length": str(size)})
-            with pause_process(paused_gateway.process):
-                connection.send(bytes(1))
-                for _ in range(step_count):
-                    advance_gateways(cluster, paused_gateway)
-                connection.sock.shutdown(socket.SHUT_WR)
-                assert gateway.send_request("PUT", "/bucket/key", bytes(size))[0] == 200
-                assert gateway.send_request("DELETE", "/bucket/key")[0] == 204
-            read_response(connection)
-            assert gateway.send_request("HEAD", "/bucket/key")[0] == 404
-
-
-def upgrade_followers(cluster):
-    """Restarts all masters but the leader with the current binary. The leader remains the same."""
-    def restart_master(name):
-        cluster.signal_nodes(signal.SIGTERM, name=name)
-        wait_until(lambda: cluster.get_nodes(name=name)[0].pid is None)
-        cluster.start_nodes()
-        cluster.run_command("wait-healthy", "--for=300ms", "--allow-write-outage")
-
-    leader_name = cluster.get_leader().name
-    for node in cluster.get_nodes(role="master"):
-        if node.name != leader_name:
-            restart_master(node.name)
-    wait_until(lambda: (name := cluster.get_leader().name) == leader_name or restart_master(name))
-
-
-@pytest.mark.upgrade
-@pytest.mark.parametrize("has_upgraded_followers", [False, True])
-def test_delete_under_masters_of_0_2_0_prunes_the_parents_of_a_newer_object(cluster,
-                                                                            has_upgraded_followers):
-    start_released_cluster(cluster, "0.2.0")
-    if has_upgraded_followers:
-        upgrade_followers(cluster)
+def test_delete_prunes_the_parents_of_a_newer_object_only_with_that_object(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
     with Gateway(cluster) as gateway, Gateway(cluster) as paused_gateway:
         for step_count in range(1, 7):
             assert paused_gateway.send_request("PUT", "/bucket/a/b/key", b"")[0] == 200
@@ -296,10 +206,4 @@ def read_directory_keys_during_their_put(cluster):
 def test_directory_key_is_never_read_without_its_metadata(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/bucket")
-    assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}
-
-
-@pytest.mark.upgrade
-def test_directory_key_under_masters_of_0_2_0_is_read_with_its_metadata(cluster):
-    start_released_cluster(cluster, "0.2.0")
     assert read_directory_keys_during_their_put(cluster) <= {(404, None), (200, "a")}

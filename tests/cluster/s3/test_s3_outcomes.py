@@ -14,7 +14,6 @@ import pytest
 
 from local_cluster import KIB, MIB, CommandLine, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
-from test_stored_cluster import stored_cluster  # noqa: F401
 
 SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1")
 
@@ -373,11 +372,11 @@ def test_simultaneous_repetitions_of_a_part_do_not_exceed_the_quota(shared_clust
             assert [part["Size"] for part in s3.list_parts(**upload)["Parts"]] == [10]
 
 
-def test_overloaded_batch_deletes_leave_no_directory_below_level_3(stored_cluster):  # noqa: F811
+def test_overloaded_batch_deletes_leave_no_directory(cluster):
     batch_count, names = 12, [f"{index // 50}/{index % 50}" for index in range(1000)]
-    stored_cluster.start_nodes()
+    cluster.start_nodes(*SMALL_CLUSTER)
     for path in ("/bucket", "/tree"):
-        stored_cluster.run_command("mkdir", path)
+        cluster.run_command("mkdir", path)
 
     def delete_batch(index):
         # Together the batches exceed the gateway's backlog, so it refuses some keys.
@@ -392,27 +391,13 @@ def test_overloaded_batch_deletes_leave_no_directory_below_level_3(stored_cluste
             assert {error["Code"] for error in response.get("Errors", [])} <= {"SlowDown"}
             keys = [error["Key"] for error in response.get("Errors", [])]
 
-    with Gateway(stored_cluster) as gateway, ThreadPoolExecutor(batch_count) as executor:
+    with Gateway(cluster) as gateway, ThreadPoolExecutor(batch_count) as executor:
         s3 = gateway.create_client()
         for name in names[:50]:
             s3.put_object(Bucket="tree", Key=name)
         for index in range(1, 20):
-            stored_cluster.run_command("snapshot", "/tree/0", f"/tree/{index}")
+            cluster.run_command("snapshot", "/tree/0", f"/tree/{index}")
         for index in range(batch_count):
-            stored_cluster.run_command("snapshot", "/tree", f"/bucket/{index}")
+            cluster.run_command("snapshot", "/tree", f"/bucket/{index}")
         list(executor.map(delete_batch, range(batch_count)))
-    assert stored_cluster.list_names("/bucket") == []
-
-
-def test_directory_key_needs_level_2_and_deletes_work_at_any_level(stored_cluster):  # noqa: F811
-    stored_cluster.start_nodes()
-    stored_cluster.run_command("mkdir", "/bucket")
-    with Gateway(stored_cluster) as gateway:
-        assert gateway.send_request("PUT", "/bucket/a/b/key", b"x")[0] == 200
-        assert gateway.send_request("DELETE", "/bucket/a/b/key")[0] == 204
-        assert stored_cluster.list_names("/bucket") == []
-        response = gateway.start_request("PUT", "/bucket/directory/", b"").getresponse()
-        if stored_cluster.initial_level == 1:
-            assert response.status == 501 and b"raise-feature-level" in response.read()
-        else:
-            assert response.status == 200
+    assert cluster.list_names("/bucket") == []

@@ -11,7 +11,6 @@ import pytest
 
 from local_cluster import MIB, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
-from test_older_levels import start_upgraded_cluster
 from test_s3_outcomes import format_completion, start_upload
 
 # Lets a request reach the step that a pause blocks. A shorter wait only makes a test less strict.
@@ -147,16 +146,6 @@ def count_undone_requests(cluster, gateway, target, method, has_entry, step_micr
 def test_abandoned_request_does_not_change_a_directory_key(shared_cluster, gateway, bucket, method,
                                                            has_entry):
     assert count_undone_requests(shared_cluster, gateway, f"/{bucket}/key/", method, has_entry) == 0
-
-
-@pytest.mark.upgrade
-@pytest.mark.parametrize("method", ["PUT", "DELETE"])
-def test_abandoned_request_at_level_2_undoes_no_later_one(cluster, method):
-    start_upgraded_cluster(cluster, "0.2.0")
-    with Gateway(cluster) as gateway:
-        for has_entry in False, True:
-            assert count_undone_requests(cluster, gateway, "/bucket/key/", method, has_entry,
-                                         step_microseconds=10) == 0
 
 
 @pytest.mark.parametrize("method, opposite_method", [("PUT", "DELETE"), ("DELETE", "PUT")])

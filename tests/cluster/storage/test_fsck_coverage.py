@@ -3,10 +3,7 @@
 import json
 import subprocess
 
-import pytest
-
-from local_cluster import BINARY, MIB, generate_bytes, wait_until
-from test_upgrade import get_release_binary
+from local_cluster import MIB, generate_bytes, wait_until
 
 
 def test_upload_to_an_absent_path_is_checked(cluster):
@@ -54,21 +51,3 @@ def test_check_of_the_root_covers_the_trash_of_a_grantor(add_team):
     owner.run_command("rm", f"/{owner_name}/file")
 
     assert reader.get_report("fsck")["checked_files"] == 1
-
-
-@pytest.mark.upgrade
-def test_check_under_masters_of_0_1_0_is_incomplete(cluster):
-    cluster.program = [get_release_binary("0.1.0")]
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.program = [BINARY]
-    cluster.run_command("mkdir", "/directory")
-    for path in "/file", "/directory/file":
-        cluster.write_file(path, b"content")
-    cluster.run_command("rm", "-r", "/directory")
-
-    for path, checked_count in ("/", 1), ("/file", 1), ("/directory", 0):
-        result = cluster.try_command("fsck", "--json", path)
-
-        report = json.loads(result.stdout)
-        assert result.returncode == 1 and not report["is_complete"]
-        assert report["checked_files"] == checked_count

@@ -8,8 +8,6 @@ import pytest
 
 from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, wait_until
 from replica_damage import overwrite_bytes
-from stored_cluster import RELEASE_LEVELS
-from test_upgrade import get_release_binary
 
 # The report of these files exceeds the buffers of standard output and the queue of checks.
 BULK_DOUBLING_COUNT = 7
@@ -59,16 +57,3 @@ def test_every_file_is_checked_once(cluster, change):
     assert exit_status == 1
     assert f"Checked {2 ** BULK_DOUBLING_COUNT + 2} files" in output
     assert sum("/moved" in line and line.endswith("LOST") for line in output.splitlines()) == 2
-
-
-@pytest.mark.upgrade
-@pytest.mark.parametrize("release", RELEASE_LEVELS)
-def test_check_with_older_masters_fails_after_a_move(cluster, release):
-    cluster.program = [get_release_binary(release)]
-    create_lost_files(cluster)
-
-    exit_status, output = check_during_change(cluster, "mv /video/child/moved /archive")
-
-    assert exit_status == 1 and "changed during the check" in output
-    assert "/archive/moved" in output
-    assert "changed during the check" not in cluster.get_error("fsck")

@@ -1,9 +1,7 @@
 """Clusters that released versions have written must open whole. stored_cluster.py writes them."""
 
-import errno
 import fcntl
 import json
-import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -11,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from local_cluster import MIB, CommandLine, generate_bytes
-from mounts import get_errno, open_descriptor, run_mount, run_program
 from s3_gateway import Gateway
 from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, RELEASE_LEVELS,
                             describe_cluster)
@@ -81,32 +78,6 @@ def test_level_is_raised_once_every_server_is_known(stored_cluster):
     stored_cluster.start_nodes()
     assert stored_cluster.get_report("status")["feature_level"] == MAX_FEATURE_LEVEL
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
-
-
-@pytest.mark.parametrize("stored_cluster", ["0.1.0"], indirect=True)
-def test_mount_at_level_1_serves_files_and_refuses_level_2_calls(stored_cluster, tmp_path):
-    stored_cluster.start_nodes()
-    with run_mount(stored_cluster, tmp_path / "mount", "--path=/early") as mount:
-        (mount / "work").mkdir()
-        (mount / "mounted").write_bytes(b"first,")
-        with open(mount / "mounted", "ab") as file:
-            file.write(b"second")
-        assert run_program("cat", "../mounted", cwd=mount / "work") == b"first,second"
-
-        descriptor = os.open(mount / "mounted", os.O_RDWR)
-        assert get_errno(fcntl.flock, descriptor, fcntl.LOCK_EX) == errno.ENOLCK
-        assert get_errno(fcntl.lockf, descriptor, fcntl.LOCK_EX) == errno.ENOLCK
-        (mount / "mounted").unlink()
-        os.write(descriptor, b"refused")
-        assert get_errno(os.close, descriptor) == errno.ENOENT
-
-        with open_descriptor(mount / "work", os.O_RDONLY) as directory:
-            stored_cluster.run_command("mv", "/early/work", "/early/moved_work")
-            stored_cluster.run_command("mkdir", "/early/work")
-            stored_cluster.run_command("put", "-", "/early/work/file", stdin=b"new")
-            assert get_errno(lambda: os.unlink("file", dir_fd=directory)) == errno.ESTALE
-        assert (mount / "work/file").read_bytes() == b"new"
-    assert stored_cluster.get_report("status")["feature_level"] == 1
 
 
 def test_backup_restores_whole(stored_cluster):

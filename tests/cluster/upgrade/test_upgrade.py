@@ -1,24 +1,23 @@
-"""The rolling upgrade from each earlier release, with both binaries: `make test-upgrade`."""
+"""The rolling upgrade from the previous release, with both binaries: `make test-upgrade`."""
 
 import contextlib
 import itertools
-import json
 import os
 import re
-import signal
 
 import pytest
 
 from cluster_removal import remove_cluster
 from deployed_cluster import DeployedCluster, generate_loopback_racks
-from local_cluster import BINARY, MIB, LocalCluster, generate_blocks, generate_bytes, wait_until
+from local_cluster import BINARY, MIB, LocalCluster, generate_bytes, wait_until
 from mounts import run_mount, run_program
 from s3_gateway import Gateway
 from stored_cluster import MAX_FEATURE_LEVEL, RELEASE_LEVELS, populate_team
-from test_resume import FILE_BYTES, signal_at_half
 from workload import Workload
 
 pytestmark = pytest.mark.upgrade
+
+PREVIOUS_RELEASE = "0.3.0"
 
 
 def get_release_binary(release):
@@ -121,15 +120,6 @@ class MixedCluster(DeployedCluster):
             self.start_node(node.name)
             self.wait_until_healthy()
 
-    def verify_replicas(self):
-        if self.initial_level > 1 or all(self.binaries[name] == BINARY for name in self.masters):
-            self.run_command("fsck", "--deep")
-            return
-        # Masters of 0.1.0 cannot list uploads. A loss or a failed check has another message.
-        result = self.try_command("fsck", "--deep", "--json")
-        assert result.returncode == 1 and b"the check of / is incomplete" in result.stderr
-        assert json.loads(result.stdout)["lost_files"] == 0
-
     @contextlib.contextmanager
     def run_verified_load(self):
         content = generate_bytes(20 * MIB)
@@ -144,12 +134,12 @@ class MixedCluster(DeployedCluster):
             workload.verify_results()
             assert client.read_file("/archive") == content
         self.wait_until_healthy()
-        self.verify_replicas()
+        self.run_command("fsck", "--deep")
 
 
-@pytest.fixture(params=RELEASE_LEVELS)
-def mixed_cluster(request, tmp_path):
-    cluster = MixedCluster(tmp_path / "cluster", request.param)
+@pytest.fixture
+def mixed_cluster(tmp_path):
+    cluster = MixedCluster(tmp_path / "cluster", PREVIOUS_RELEASE)
     try:
         cluster.program = [cluster.old_binary]
         cluster.apply_topology()
@@ -201,25 +191,6 @@ def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
         cluster.install_binary(BINARY, [last_rack, *first_racks])
 
 
-def test_new_leader_refuses_a_superseded_put_of_the_previous_release(mixed_cluster, tmp_path):
-    mixed_cluster.install_binary(BINARY, mixed_cluster.racks)
-    old_client, source = mixed_cluster.clients[0], tmp_path / "source"
-    with open(source, "wb") as file:
-        file.writelines(generate_blocks(FILE_BYTES))
-    offset_option = f"--offset={FILE_BYTES - 3}"
-
-    upload = signal_at_half(old_client, signal.SIGSTOP, "put", source, "/file")
-    try:
-        old_client.run_command("put", source, "/file")
-        old_client.run_command("write", "-", "/file", offset_option, stdin=b"new")
-    finally:
-        upload.send_signal(signal.SIGCONT)
-
-    assert upload.wait() != 0
-    assert old_client.run_command("cat", "/file", offset_option) == b"new"
-
-
-@pytest.mark.parametrize("mixed_cluster", ["0.2.0"], indirect=True)
 def test_raise_excludes_a_concurrent_replacement_by_an_old_master(mixed_cluster):
     cluster = mixed_cluster
     cluster.install_binary(BINARY, list(cluster.racks))

@@ -18,7 +18,6 @@ from pathlib import Path
 
 
 BINARY = os.path.abspath(os.environ.get("RACKFS_BINARY", "build/release/rackfs"))
-RELEASED_BINARY = os.environ.get("RACKFS_RELEASED_BINARY")
 IS_CONTROL = "control" in sys.argv[1:]
 KIB = 1 << 10
 MIB = 1 << 20

@@ -156,16 +156,6 @@ TEST_F(CompactionTest, LockedFilesDoNotKeepPurgedBytes) {
             ErrorReason::kRetentionLocked);
 }
 
-TEST_F(CompactionTest, SkipsLockedFilesAtLevel2) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartCluster(1);
-  AppendRecords(kRecordCount);
-  LockFile("/records");
-  GetWorld().RunFor(30s);
-  EXPECT_EQ(FetchFileInfo("/other_records").extent_count, 1);
-  EXPECT_EQ(FetchFileInfo("/records").extent_count, kRecordCount);
-}
-
 class BackupCompactionTest : public CompactionTest {
  protected:
   // Compacts files after a backup, and checks that the replicas that it references remain.

@@ -276,28 +276,6 @@ TEST_F(SalvageTest, GivesUpOnlyTheDamagedSmallFileOfAnUnlistedLastReplica) {
   ExpectRecovery();
 }
 
-TEST_F(SalvageTest, FileLeavesADamagedChunkAtLevel2OnlyWhileNoMasterIsBehind) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  options_.master.control.scrub_period = 20s;
-  options_.master.compaction_interval = 5s;
-  StartSevenRacks();
-  const auto get_chunk_id = [&] {
-    return client_.RunTask(client_.core->LocateFile("/data/file")).value().extents.front().chunk_id;
-  };
-  const auto chunk_id = get_chunk_id();
-  ASSERT_OK(client_.RunTask(client_.core->Truncate("/data/file", content_.size() * 3 / 4)));
-  const Nodes masters = SelectNodes("master");
-  ServerNode* follower = masters[masters[0] == cluster_->FindLeader() ? 1 : 0];
-  CutPower({follower});
-  for (ServerNode* node : SelectHolders()) DamageReplica(*node, content_.size() - 16);
-  GetWorld().RunFor(2min);
-  EXPECT_EQ(get_chunk_id(), chunk_id);
-
-  StartNodes({follower});
-  GetWorld().RunFor(1min);
-  EXPECT_NE(get_chunk_id(), chunk_id);
-}
-
 TEST_F(SalvageTest, SharedExtentsLeaveADamagedChunk) {
   options_.master.control.scrub_period = 20s;
   options_.master.compaction_interval = 5s;

@@ -381,52 +381,6 @@ TEST_F(RestoreDataTest, CompactionKeepsTheFirstBackupThatARecoveredStateLacks) {
   EXPECT_EQ(ReadText("/log"), log_text_);
 }
 
-TEST_F(RestoreDataTest, CompactionAtLevel2WaitsForAMasterThatIsDown) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartWithFragmentedLog();
-  ServerNode& survivor = StopFollower();
-  GetWorld().RunFor(2s);
-  SetCompactionRate(1);
-  GetWorld().RunFor(1min);
-  RecoverFrom(survivor);
-  EXPECT_EQ(ReadText("/log"), log_text_);
-  ASSERT_OK(AcceptRestore());
-  CompactLog();
-}
-
-TEST_F(RestoreDataTest, PurgeAtLevel2WaitsOnlyForAMasterThatMayHaveMissedACompaction) {
-  options_.master.paxos.snapshot_log_bytes = 4 * kKiB;
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartCluster(1);
-  const auto purge_and_count_replicas = [&] {
-    EXPECT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
-    GetWorld().RunFor(2min);
-    return ListReplicas(SelectNodes()).size();
-  };
-  ServerNode& follower = StopFollower();
-  EXPECT_EQ(purge_and_count_replicas(), 0);
-
-  // A new leader does not know what the follower has stored, or which chunks of its snapshot were
-  // compacted.
-  ASSERT_OK(WriteFile("/data/file"));
-  CreateDirectories("/directory", 300);
-  Nodes masters = SelectNodes("master");
-  std::erase(masters, &follower);
-  CutPower(masters);
-  StartNodes(masters);
-  GetWorld().RunFor(15s);
-  EXPECT_EQ(purge_and_count_replicas(), 3);
-
-  // The replicas of a later chunk are deleted.
-  ASSERT_OK(WriteFile("/data/file"));
-  GetWorld().RunFor(15s);
-  EXPECT_EQ(purge_and_count_replicas(), 3);
-
-  StartNodes({&follower});
-  GetWorld().RunFor(1min);
-  EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
-}
-
 TEST_F(RestoreDataTest, RaiseToLevel3WaitsForAMasterThatMissedACompaction) {
   ServerNode& follower = CompactBesideStalledFollowerAtLevel2();
   const auto raise_level = [](auto& request) {
@@ -437,25 +391,6 @@ TEST_F(RestoreDataTest, RaiseToLevel3WaitsForAMasterThatMissedACompaction) {
   follower.disks.front()->GetConditions().is_stalled = false;
   GetWorld().RunFor(30s);
   EXPECT_OK(Administer(raise_level));
-}
-
-TEST_F(RestoreDataTest, DrainAtLevel2WaitsForAMasterThatMissedACompaction) {
-  ServerNode& follower = CompactBesideStalledFollowerAtLevel2();
-  const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
-  std::string server_name;
-  for (DiskIndex disk = 0; disk < state.GetServers().GetDiskCount(); ++disk) {
-    if (!state.GetPendingDeletions(disk).empty())
-      server_name = state.GetServers().GetServerOfDisk(disk).name;
-  }
-  ASSERT_OK(Drain(server_name));
-  GetWorld().RunFor(30s);
-  EXPECT_THAT(Drain(server_name).value().wait_cause(), HasSubstr("a master that is behind"));
-
-  CutPower({&follower});
-  follower.disks.front()->GetConditions().is_stalled = false;
-  StartNodes({&follower});
-  GetWorld().RunFor(30s);
-  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
 }
 
 TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {

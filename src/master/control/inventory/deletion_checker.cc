@@ -12,20 +12,9 @@ constexpr uint32_t kPageSize = 1024;
 
 }  // namespace
 
-bool DeletionChecker::MayMasterLackCompaction(ChunkId chunk_id,
-                                              const PendingDeletion& deletion) const {
-  const ClusterState& state = context_.GetState();
-  if (state.HasFeatureLevel(kFeatureLevel3) || !state.MayBeCompactionSource(chunk_id)) return false;
-  const LogIndex log_index = std::min(state.GetCompactionLogIndex(), deletion.log_index);
-  return std::ranges::any_of(
-      context_.master.GetLog().GetMemberStatuses(),
-      [&](const MemberStatus& member) { return member.durable_log_index < log_index; });
-}
-
 bool DeletionChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
                                       const PendingDeletion& deletion) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
-    if (MayMasterLackCompaction(chunk_id, deletion)) return false;
     if (context_.GetUnchosenCommits().MayReferenceReplica(chunk_id, deletion)) return false;
     // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     const ClusterState& state = context_.GetState();

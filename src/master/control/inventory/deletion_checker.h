@@ -26,10 +26,6 @@ class DeletionChecker {
   // that prevents the release.
   bool CheckReleasable(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion);
 
-  // Tests a removed chunk. Below level 3, the log does not hold the sources of a compaction for a
-  // master that has missed it, although that master can become the only survivor.
-  bool MayMasterLackCompaction(ChunkId chunk_id, const PendingDeletion& deletion) const;
-
   // Ends the pending deletions among the sorted `chunk_ids` for which `disk` has no file, as after
   // a failed copy. Does nothing if the disk cannot be asked.
   Task<absl::Status> DropAbsentReplicas(DiskIndex disk, std::vector<ChunkId> chunk_ids);

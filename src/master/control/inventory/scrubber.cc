@@ -208,9 +208,7 @@ Task<absl::Status> Scrubber::RecordProgress(DiskIndex disk, Batch batch) {
   command.mutable_advance_scrub()->set_disk_id(context_.GetDiskId(disk));
   command.mutable_advance_scrub()->set_cursor_chunk_id(batch.cursor);
   command.mutable_advance_scrub()->set_is_pass_complete(batch.is_pass_complete);
-  if (context_.GetState().HasFeatureLevel(kFeatureLevel3)) {
-    *command.mutable_advance_scrub()->mutable_history() = SaveHistory(disk);
-  }
+  *command.mutable_advance_scrub()->mutable_history() = SaveHistory(disk);
   CO_RETURN_IF_ERROR((co_await context_.Propose(std::move(command))).status());
   if (batch.is_pass_complete) disks_[disk].pass_start_unix_ms.reset();
   co_return absl::OkStatus();
