@@ -25,7 +25,7 @@ for group; do
     package-test) packages+=(g++ git systemd) ;;
     lint)
       packages+=(clang-format-19 clang-tidy-22 flake8 gcc git libclang-rt-19-dev llvm-19 mypy
-        libcurl4-openssl-dev librados-dev shellcheck spin) ;;
+        libclang-rt-22-dev libcurl4-openssl-dev librados-dev shellcheck spin) ;;
     main-job)
       packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev
         e2fsprogs iproute2 nftables procps python3-nftables time xfsprogs) ;;

@@ -1,8 +1,12 @@
 #!/usr/bin/env bash
 # Runs the formatter, linters and type checker. $1 is a build directory with the generated headers.
-set -euo pipefail
-cd "$(dirname "$0")/.."
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
 build_directory=${1:?usage: lint.sh BUILD_DIRECTORY}
+
+# A failed check does not prevent the later ones.
+exit_status=0
+trap 'exit_status=1' ERR
 
 list_files() { git ls-files --cached --others --exclude-standard -z -- "$@"; }
 
@@ -15,3 +19,4 @@ list_files '*.py' ':!tests' |
 # The filter drops clang-tidy's count of suppressed warnings in system headers.
 list_files '*.cc' | xargs -0 --max-args=1 --max-procs="$(nproc)" \
   clang-tidy-22 -p "$build_directory" --quiet 2>&1 | sed '/ warnings\? generated\.$/d'
+exit "$exit_status"

@@ -19,6 +19,7 @@ class SimulatedStream final : public Stream {
  public:
   SimulatedStream(std::shared_ptr<StreamEndpoint> endpoint, std::string identity)
       : endpoint_(std::move(endpoint)), identity_(std::move(identity)) {}
+  // NOLINTNEXTLINE(bugprone-exception-escape): shared_from_this() has an owner in `endpoint_`.
   ~SimulatedStream() override { endpoint_->Close(); }
 
   Task<absl::StatusOr<size_t>> Read(Buffer destination, size_t minimum_bytes) override {
