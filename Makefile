@@ -1,6 +1,7 @@
-# PRESET is release, asan or tsan. CTEST_FLAGS and PYTEST_PATHS narrow the test targets.
+# PRESET is release, asan or tsan. BUILD_TARGETS, CTEST_FLAGS and PYTEST_PATHS narrow the test targets.
 PRESET ?= release
 JOBS ?= $(shell nproc)
+BUILD_TARGETS ?= all
 CTEST_FLAGS ?=
 PYTEST_PATHS ?= tests --ignore tests/package
 # `make test-upgrade` builds each release from its commit, as $(RELEASE_DIRECTORY)/rackfs-VERSION.
@@ -13,6 +14,8 @@ COMMIT_0.3.0 := 660a3d64
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.
 PYTEST_WORKERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Each worker of the timed tests has its own cores, and the testbed needs eight.
+TIMED_WORKERS ?= $(shell echo $$(( $(JOBS) < 10 ? 1 : $(JOBS) / 10 )))
 # A shell starts background jobs with SIGINT ignored, and tests send that signal to commands.
 PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/rackfs \
   /usr/bin/python3 -m pytest
@@ -20,7 +23,8 @@ PARALLEL_PYTEST := $(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
 UNTIMED_MARKERS := not large and not timed and not upgrade and not known_bug
 
-.PHONY: all configure build-tests test test-long test-programs test-browser test-untimed test-timed \
+.PHONY: all configure generate-headers build-tests build-releases test test-unit test-quick test-long \
+  test-simulations test-schedules test-programs test-browser test-untimed test-python test-timed \
   test-large test-upgrade test-known-bugs package test-package lint demo clean
 
 all: configure
@@ -30,33 +34,47 @@ configure:
 	@scripts/install_dependencies.sh
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
 
+generate-headers: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs_proto
+
 build-tests: configure
 	@scripts/install_dependencies.sh test
-	cmake --build --preset $(PRESET) --parallel $(JOBS)
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target $(BUILD_TARGETS)
 
-test: build-tests
+build-releases: $(RELEASE_BINARIES)
+
+test: test-unit test-quick
+
+test-unit: build-tests
 	$(CTEST) --label-exclude long
+
+test-quick: build-tests
 	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and not long and not programs and not browser"
 
-test-long: build-tests
-	@scripts/install_dependencies.sh testbed
+test-long: test-simulations test-schedules
+
+test-simulations: build-tests
 	$(CTEST) --label-regex long
+
+test-schedules: build-tests
+	@scripts/install_dependencies.sh testbed
 	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and long"
 
 test-programs test-browser: test-%: all
 	@scripts/install_dependencies.sh test $*
 	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS) and $*"
 
-# The four targets above in one run.
-test-untimed: build-tests
+# All tests above, with one run of pytest.
+test-untimed: test-unit test-simulations test-python
+
+test-python: build-tests
 	@scripts/install_dependencies.sh testbed programs browser
-	$(CTEST)
 	$(PARALLEL_PYTEST) -m "$(UNTIMED_MARKERS)"
 
 # These assert a time or memory bound, so they need PRESET=release and an otherwise idle machine.
 test-timed: build-tests
 	@scripts/install_dependencies.sh testbed
-	$(PYTEST) $(PYTEST_PATHS) -m "timed and not large"
+	$(PYTEST) $(PYTEST_PATHS) -m "timed and not large" --numprocesses $(TIMED_WORKERS) --isolate-workers
 
 test-large: all
 	@scripts/install_dependencies.sh test
@@ -90,9 +108,8 @@ test-package: package
 	@scripts/install_dependencies.sh test package-test
 	/usr/bin/python3 -m pytest tests/package
 
-lint: configure
+lint: generate-headers
 	@scripts/install_dependencies.sh lint
-	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs_proto
 	scripts/lint.sh $(BUILD_DIRECTORY)
 
 demo: all

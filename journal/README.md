@@ -21,6 +21,7 @@ current product.
 - [Audit results of 0.1.0](audit-results-0.1.0.md)
 - [Whole-cluster simulation: what it checks, and whether it can fail](simulation.md)
 - [Reproducible fuzzing in CTest](reproducible-fuzzing.md)
+- [The duration of CI and of builds](ci-duration.md)
 - [Reviews](reviews.md)
 - [Where the manual narrows a promise](promises-and-manual.md)
 
