@@ -9,6 +9,7 @@
 #include "chunkserver/service/heartbeat_sender.h"
 #include "chunkserver/service/leader_handlers.h"
 #include "chunkserver/service/write_handlers.h"
+#include "chunkserver/stamp_writer.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -62,6 +63,9 @@ void PublishStatus(ServerContext& server) {
   }
   heartbeat.set_has_findings(server.findings.HasFindings());
   server.fence.FillReport(heartbeat);
+  const proto::LeaderStamp& stored_stamp = GetStoredFenceState(server).highest_stamp();
+  heartbeat.mutable_stored_stamp()->set_epoch(stored_stamp.epoch());
+  heartbeat.mutable_stored_stamp()->set_backup_unix_ms(stored_stamp.backup_unix_ms());
   heartbeat.set_client_read_bytes(server.client_reads.GetBytes());
   heartbeat.set_client_write_bytes(server.client_writes.GetBytes());
   heartbeat.set_repair_bytes(server.repair_writes.GetBytes());
@@ -88,8 +92,10 @@ void UpdateNetworkLimits(ServerContext& server) {
 }
 
 Task<> RunPeriodicWork(ServerContext& server) {
+  StampWriter stamp_writer(server);
   while (true) {
     co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
+    stamp_writer.StoreLatestStamp();
     PublishStatus(server);
     server.read_ahead_cache.EvictIdleWindows();
     UpdateNetworkLimits(server);

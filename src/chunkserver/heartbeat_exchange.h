@@ -57,9 +57,20 @@ class HeartbeatExchange {
     return master_view_;
   }
 
+  // Passes the latest HeartbeatReply::stamp to the main thread.
+  void PublishStamp(const proto::LeaderStamp& stamp) {
+    const MutexLock lock(mutex_);
+    stamp_ = stamp;
+  }
+  std::optional<proto::LeaderStamp> TakeStamp() {
+    const MutexLock lock(mutex_);
+    return std::exchange(stamp_, std::nullopt);
+  }
+
  private:
   Mutex mutex_;
   PublishedStatus status_ ABSL_GUARDED_BY(mutex_);
+  std::optional<proto::LeaderStamp> stamp_ ABSL_GUARDED_BY(mutex_);
   MasterView master_view_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -33,6 +33,7 @@ std::string FormatDetail(const char* label, const std::string& names) {
 std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& status,
                                                bool allows_write_outage) {
   if (!status.freeze_reason().empty()) return "the cluster is frozen: " + status.freeze_reason();
+  if (status.is_awaiting_server_quorum()) return "too few chunkservers have confirmed the masters";
   for (const proto::ClusterStatus::Master& master : status.masters()) {
     if (IsVoting(master)) continue;
     return "master " + master.name() + " is unreachable or has not caught up";

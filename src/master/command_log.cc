@@ -32,57 +32,41 @@ CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& stat
       liveness_(liveness),
       trash_lifetime_(trash_lifetime) {}
 
-bool CommandLog::IsRollbackPending() const {
+bool CommandLog::IsRestorePending() const {
   const ClusterState& state = GetClusterState();
-  return !state.GetFreezeReason().empty() ||
-         (state.GetHistoryId() != 0 && state.GetRestoreEpoch() != log_.GetRestoreEpoch());
+  return state.GetHistoryId() != 0 && state.GetRestoreEpoch() != log_.GetRestoreEpoch();
 }
 
-bool CommandLog::HasOnlyFutureRestoreTime() const {
+bool CommandLog::IsRestoreRecent() const {
   const ClusterState& state = GetClusterState();
-  return state.GetEpochStartUnixMs() == 0 && liveness_.HasClusterTime() &&
-         static_cast<int64_t>(state.GetRestoreEpoch()) * 1000 > GetCommandTimeMs();
+  if (state.GetEpoch() == 0 ||
+      state.GetBackupHolds().GetProgress().finished_log_index() > state.GetEpochStartLogIndex()) {
+    return false;
+  }
+  // An acceptance below level 3 stored no time. The restore epoch is the second of the restore.
+  const int64_t start_unix_ms = state.GetEpochStartUnixMs() != 0
+                                    ? state.GetEpochStartUnixMs()
+                                    : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
+  return GetCommandTimeMs() - start_unix_ms < ToMilliseconds(trash_lifetime_);
 }
 
-bool CommandLog::IsRestoreTimeUnknown() const {
-  if (pending_rollback_unix_ms_ == 0 && HasOnlyFutureRestoreTime()) return true;
-  // Below level 3, a fetched snapshot can contain an acceptance but not its time.
-  const ClusterState& state = GetClusterState();
-  return state.GetEpoch() > noted_epoch_ && state.GetEpochStartUnixMs() == 0 &&
-         state_.GetAppliedAcceptanceUnixMs() == 0;
-}
-
-void CommandLog::RecordPendingRollback() {
-  if (!liveness_.HasClusterTime()) return;
-  pending_rollback_unix_ms_ = GetCommandTimeMs();
-  noted_epoch_ = GetClusterState().GetEpoch();
+RestoreState CommandLog::GetRestoreState() const {
+  return ComputeRestoreState({.history_version = GetHistoryVersion(),
+                              .is_restore_pending = IsRestorePending(),
+                              .is_frozen = !GetClusterState().GetFreezeReason().empty(),
+                              .is_restore_recent = IsRestoreRecent()},
+                             restore_evidence_);
 }
 
 uint64_t CommandLog::GetHistoryVersion() const {
   // The acceptance changes no file, so a pending rollback already has the next epoch.
-  const uint64_t epoch = GetClusterState().GetEpoch() + (IsRollbackPending() ? 1 : 0);
+  const bool is_pending = IsRestorePending() || !GetClusterState().GetFreezeReason().empty();
+  const uint64_t epoch = GetClusterState().GetEpoch() + (is_pending ? 1 : 0);
   return log_.GetRestoreEpoch() << 32 | epoch;
 }
 
 bool CommandLog::HasClientState() const {
   return !state_.ListSessionIds().empty() || state_.HasCollectableGarbage();
-}
-
-bool CommandLog::MayRestoreOtherBackup() const {
-  if (IsRollbackPending() || IsRestoreTimeUnknown()) return true;
-  const ClusterState& state = GetClusterState();
-  const BackupHolds& holds = state.GetBackupHolds();
-  if (holds.GetProgress().finished_log_index() > state.GetEpochStartLogIndex()) return false;
-  // Only level 3 stores the time of the acceptance. The restore epoch is the second of the restore,
-  // unless it is in the future.
-  int64_t rollback_unix_ms = state.GetEpochStartUnixMs();
-  if (rollback_unix_ms == 0) {
-    const int64_t restore_unix_ms =
-        HasOnlyFutureRestoreTime() ? 0 : static_cast<int64_t>(state.GetRestoreEpoch() + 1) * 1000;
-    rollback_unix_ms =
-        std::max({restore_unix_ms, pending_rollback_unix_ms_, state_.GetAppliedAcceptanceUnixMs()});
-  }
-  return GetCommandTimeMs() - rollback_unix_ms < ToMilliseconds(trash_lifetime_);
 }
 
 uint64_t CommandLog::GetClientRequestCount() const {

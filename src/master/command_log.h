@@ -33,26 +33,11 @@ class CommandLog : public MasterContext {
 
   Duration GetTrashLifetime() const { return trash_lifetime_; }
 
-  // True from the start of restored masters, or the detection of a rollback, until its acceptance.
-  bool IsRollbackPending() const;
-
-  // True if neither the log nor RecordPendingRollback() has recorded a time of the last restore.
-  bool IsRestoreTimeUnknown() const;
-
-  // Called once the stored state is loaded. Its epoch counts as a recent acceptance only if the
-  // state has no time of the rollback.
-  void RecordInitialEpoch() {
-    if (!GetClusterState().IsRollbackTimeMissing()) noted_epoch_ = GetClusterState().GetEpoch();
-  }
-
-  // Called periodically while IsRollbackPending() or IsRestoreTimeUnknown().
-  void RecordPendingRollback();
-
-  // See BatchResponse.history_version.
-  uint64_t GetHistoryVersion() const;
+  uint64_t GetHistoryVersion() const override;
+  RestoreState GetRestoreState() const override;
+  RestoreEvidence& GetRestoreEvidence() override { return restore_evidence_; }
 
   bool HasClientState() const override;
-  bool MayRestoreOtherBackup() const override;
 
   uint64_t GetClientRequestCount() const override;
 
@@ -88,8 +73,9 @@ class CommandLog : public MasterContext {
   Task<absl::StatusOr<LogIndex>> ProposeCommand(proto::ClusterCommand command) override;
 
  private:
-  // True if the last restore was accepted below level 3 and its epoch is ahead of the cluster time.
-  bool HasOnlyFutureRestoreTime() const;
+  // See LoggedRestoreStatus.
+  bool IsRestorePending() const;
+  bool IsRestoreRecent() const;
 
   template <typename Result>
   Task<absl::StatusOr<Result>> Propose(proto::Command command, TimePoint deadline);
@@ -100,9 +86,7 @@ class CommandLog : public MasterContext {
   const LivenessMonitor& liveness_;
   const Duration trash_lifetime_;
 
-  int64_t pending_rollback_unix_ms_ = 0;
-  // The epoch at `pending_rollback_unix_ms_`, or from RecordInitialEpoch() if that is zero.
-  uint32_t noted_epoch_ = 0;
+  RestoreEvidence restore_evidence_;
   mutable uint64_t client_request_count_ = 0;
   uint64_t waiting_request_count_ = 0;
 };

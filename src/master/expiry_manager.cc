@@ -128,10 +128,10 @@ uint64_t ExpiryManager::GetEffectiveLifetimeMs(Duration lifetime) const {
            std::abs(log_.GetCommandTimeMs() - logged_time_ms) < ToMilliseconds(lifetime);
   };
   const bool is_suspended =
+      !AllowsChanges(log_.GetRestoreState()) ||
       (rollback_time_ && runtime_.GetTime() - *rollback_time_ <= lifetime) ||
       is_recent(static_cast<int64_t>(log_.GetLog().GetRestoreEpoch()) * 1000) ||
-      is_recent(log_.GetClusterState().GetEpochStartUnixMs()) ||
-      is_recent(log_.GetState().GetAppliedAcceptanceUnixMs());
+      is_recent(log_.GetClusterState().GetEpochStartUnixMs());
   return is_suspended ? UINT64_MAX : ToMilliseconds(lifetime);
 }
 
@@ -146,11 +146,7 @@ Task<> ExpiryManager::MaintainNamespace() {
     if (log_.GetLog().GetLeadership() && !log_.GetClusterState().CheckNotFrozen().ok()) {
       co_await ExpireSessions(log_.GetState().ListSessionIds(), /*keeps_renewed=*/false);
     }
-    // The current time is an upper bound of an unknown restore time.
-    if (log_.IsRollbackPending() || log_.IsRestoreTimeUnknown()) {
-      rollback_time_ = runtime_.GetTime();
-      log_.RecordPendingRollback();
-    }
+    if (log_.GetRestoreState() == RestoreState::kFrozen) rollback_time_ = runtime_.GetTime();
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
     LogIndex replicated_index = log_.GetLog().GetAppliedIndex();

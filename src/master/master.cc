@@ -136,7 +136,6 @@ Task<absl::Status> Master::Start() {
   components_ =
       std::make_unique<Components>(runtime_, heartbeat_runtime_, keys_, options_, std::move(disk));
   CO_RETURN_IF_ERROR(co_await components_->paxos.Start());
-  components_->log.RecordInitialEpoch();
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
   CO_RETURN_IF_ERROR(co_await components_->liveness.Start(
       options_.listen_address, std::bind_front(&PaxosNode::SetUnreachable, &components_->paxos)));

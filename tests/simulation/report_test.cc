@@ -76,7 +76,7 @@ TEST_F(ReportTest, ChunksOfReconcilingDisksAreNeitherUnavailableNorAssured) {
   RestoreBackup();
   // Prolongs the reconciliation, which stores the new stamp.
   for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().sync_latency = 1s;
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptWithoutQuorum());
   GetWorld().RunFor(300ms);
 
   const proto::ClusterStatus status = FetchStatus();

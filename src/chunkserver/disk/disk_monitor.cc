@@ -61,9 +61,9 @@ Task<> DiskMonitor::RunChecks() {
     // Removing the quarantine file must suffice to return the disk to service.
     if (is_quarantine_durable_) corruption_score_.ResetScore();
     co_await corruption_score_.PersistScore();
-    // The fence of a busy server changes every second, which is too often for the seeks of a probe.
+    // Every disk stores the leader. StampWriter stores its applied index on one of them.
     absl::Status fence_status;
-    if (IsOlderState(fence_file_.GetStoredState(), fence_.GetState())) {
+    if (!HasSameLeader(fence_file_.GetStoredState(), fence_.GetState())) {
       fence_status = co_await fence_file_.PersistState();
     }
     if (runtime_.GetTime() >= next_probe_time_ || first_probe_failure_time_ ||

@@ -85,6 +85,7 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
            .is_repair_active = reply.is_repair_active(),
            .max_failing_balance = reply.max_failing_balance_seconds() * 1s};
   master_addresses_.insert(reply.master_addresses().begin(), reply.master_addresses().end());
+  if (reply.has_stamp()) exchange_.PublishStamp(reply.stamp());
   if (reply.has_time_unix_ms()) {
     entry.clock_offset_ms =
         reply.time_unix_ms() - ToMilliseconds(runtime_.GetTime().time_since_epoch());

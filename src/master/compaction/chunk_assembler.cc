@@ -59,7 +59,7 @@ std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId ch
 
 double GetCompactionRateFraction(LeaderTerm& term) {
   const LeaderContext& context = term.GetContext();
-  if (!context.IsActive() || context.IsFrozen() || term.HasWaitingRepairs()) return 0;
+  if (!context.IsActive() || !context.AllowsChanges() || term.HasWaitingRepairs()) return 0;
   const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();
   return GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
 }

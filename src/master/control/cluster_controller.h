@@ -15,13 +15,13 @@
 #include "master/control/inventory/deletion_delay_tracker.h"
 #include "master/control/master_context.h"
 #include "proto/administration.pb.h"
-#include "proto/heartbeat.pb.h"
 #include "rpc/rpc_client.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
 
+class HistoryConfirmer;
 class LeaderTerm;
 class LivenessMonitor;
 
@@ -65,35 +65,20 @@ class ClusterController {
   // Postpones the death of the target's servers. Returns NotFound for an unknown target.
   Task<absl::Status> SetMaintenance(proto::AdministrationRequest::Maintenance request);
 
-  // Ends a freeze by starting an epoch above every one that a chunkserver has seen. Also confirms
-  // the history of a leader that hears only new chunkservers.
-  Task<absl::Status> AcceptRestore();
+  // See HistoryConfirmer.
+  Task<absl::Status> AcceptRestore(proto::AdministrationRequest::AcceptRestore request);
+  Task<absl::Status> WaitForBackupStamp();
 
   // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
 
-  // Works on every master. A restore may have superseded these masters while they were stopped,
-  // which only a chunkserver can show. Returns Unavailable with kNotLeader until one has been heard
-  // since the start, and on the first leader until its stamp has been checked. Passes if the
-  // cluster is being restored or has no chunkservers, unless one has obeyed a later restore.
-  absl::Status CheckHistoryIsConfirmed() const;
+  // Works on every master.
+  RestoreState GetRestoreState() const { return master_.GetRestoreState(); }
 
  private:
   Task<> FollowLeadership();
-  // Returns the latest heartbeat of each server in the table, also under a new name.
-  std::vector<std::shared_ptr<const proto::Heartbeat>> ListServerHeartbeats() const;
-  std::optional<ServerIndex> FindConfirmingServer() const;
-  void UpdateHistoryConfirmation();
-  // Returns the heartbeat with the greatest restore epoch among those of the chunkservers that have
-  // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
-  std::shared_ptr<const proto::Heartbeat> FindServerOfNewerGroup() const;
-  absl::Status CheckNotSuperseded() const;
-  // A starting master can hear a server before it has applied the removal of that server, or the
-  // feature level from which an empty stamp confirms nothing.
-  bool IsConfirmationOutdated() const;
-  bool IsRestorePending() const;
 
-  // Replaces `term_` if the leadership has changed. A new term inherits no outdated confirmation.
+  // Replaces `term_` if the leadership has changed.
   void UpdateTerm();
 
   Runtime& runtime_;
@@ -108,12 +93,7 @@ class ClusterController {
   std::shared_ptr<LeaderTerm> term_;
   // Kept until their tasks have ended.
   std::vector<std::shared_ptr<LeaderTerm>> ended_terms_;
-  // A registered server from which this master has received a heartbeat; see CanConfirmHistory().
-  std::optional<ServerIndex> heard_server_index_;
-  // The feature level of the state in which `heard_server_index_` was chosen.
-  FeatureLevel heard_feature_level_ = kFeatureLevel1;
-  bool is_history_confirmed_ = false;
-  std::string superseding_server_name_;
+  const std::unique_ptr<HistoryConfirmer> history_confirmer_;
 };
 
 }  // namespace rackfs

@@ -33,7 +33,7 @@ bool HasDestination(const DiskCatalog& catalog, const RepairRequest& request) {
 
 std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor& monitor,
                               ChunkId chunk_id) {
-  if (context.IsFrozen()) return "the cluster is frozen";
+  if (!context.AllowsChanges()) return "the cluster is frozen or unconfirmed";
   const auto [redundancy, request] =
       AssessChunk(context.GetChunks().GetReplicas(chunk_id), context.GetCatalog().GetDisks());
   if (redundancy >= Redundancy::kNoLiveRack) {

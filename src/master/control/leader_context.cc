@@ -7,17 +7,6 @@
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
-namespace {
-
-// Returns the cheapest request that can carry a stamp.
-proto::ListReplicasRequest BuildStampRequest(DiskId disk_id) {
-  proto::ListReplicasRequest request;
-  request.set_disk_id(disk_id);
-  request.set_limit(1);
-  return request;
-}
-
-}  // namespace
 
 bool LeaderContext::IsActive() const {
   has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
@@ -51,22 +40,16 @@ Task<absl::StatusOr<LogIndex>> LeaderContext::Propose(proto::ClusterCommand comm
 }
 
 Task<absl::Status> LeaderContext::SendStamp(DiskIndex disk) {
-  co_return (
-      co_await CallServerOfDisk(kListReplicasMethod, disk, BuildStampRequest(GetDiskId(disk))))
-      .status();
-}
-
-Task<absl::Status> LeaderContext::SendStampToAddress(Address address, DiskId disk_id) {
-  proto::ListReplicasRequest request = BuildStampRequest(disk_id);
-  *request.mutable_stamp() = CreateStamp();
-  co_return (co_await CallAddress(kListReplicasMethod, std::move(address), std::move(request),
-                                  kDefaultTimeout))
-      .status();
+  // This is the cheapest request that can carry a stamp.
+  proto::ListReplicasRequest request;
+  request.set_disk_id(GetDiskId(disk));
+  request.set_limit(1);
+  co_return (co_await CallServerOfDisk(kListReplicasMethod, disk, std::move(request))).status();
 }
 
 absl::Status LeaderContext::CheckCallable(DiskIndex disk) const {
   RETURN_IF_ERROR(CheckActive());
-  if (IsFrozen()) return absl::UnavailableError("the cluster is frozen");
+  if (!AllowsChanges()) return absl::UnavailableError("the cluster is frozen or unconfirmed");
   if (disk >= catalog_.GetDiskCount() || !catalog_.GetDisk(disk).is_reachable) {
     return absl::UnavailableError("the disk is unreachable");
   }
@@ -128,6 +111,7 @@ proto::LeaderStamp LeaderContext::CreateStamp() const {
   stamp.set_ballot_boot_id(leadership_.ballot.boot_id);
   stamp.set_first_log_index(leadership_.first_log_index);
   stamp.set_applied_log_index(master.GetLog().GetAppliedIndex());
+  stamp.set_backup_unix_ms(GetState().GetBackupHolds().GetLastBackupUnixMs());
   return stamp;
 }
 

@@ -27,8 +27,6 @@ struct ControlEnvironment {
   const BandwidthSettings& bandwidths;
   const ControlSettings& settings;
   const DeletionDelayTracker& deletion_delay_tracker;
-  // See ClusterController::CheckHistoryIsConfirmed().
-  const bool& is_history_confirmed;
 };
 
 // The consecutive failed requests to one chunkserver.
@@ -61,9 +59,9 @@ class LeaderContext : public ControlEnvironment {
   const Leadership& GetLeadership() const { return leadership_; }
   const UnchosenCommits& GetUnchosenCommits() const { return unchosen_commits_; }
 
-  // True while the masters are known or suspected to have been rolled back.
-  bool IsFrozen() const { return is_freezing_ || !GetState().GetFreezeReason().empty(); }
-  void SetFreezing(bool is_freezing) { is_freezing_ = is_freezing; }
+  RestoreState GetRestoreState() const { return master.GetRestoreState(); }
+  bool IsFrozen() const { return !AllowsChanges(); }
+  bool AllowsChanges() const { return rackfs::AllowsChanges(GetRestoreState()); }
 
   const ClusterState& GetState() const { return master.GetClusterState(); }
   const ServerTable& GetServers() const { return GetState().GetServers(); }
@@ -116,8 +114,8 @@ class LeaderContext : public ControlEnvironment {
     }
   }
 
-  // Stamps `request` and sends it to the server of `disk`. Fails at once while the cluster is
-  // frozen or the disk is unreachable.
+  // Stamps `request` and sends it to the server of `disk`. Fails at once unless AllowsChanges(), or
+  // while the disk is unreachable.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Response>> CallServerOfDisk(Method<Request, Response> method, DiskIndex disk,
                                                   Request request,
@@ -133,8 +131,7 @@ class LeaderContext : public ControlEnvironment {
 
   // Returns OK once the server of `disk` has accepted this leader's stamp.
   Task<absl::Status> SendStamp(DiskIndex disk);
-  // Like SendStamp(), for an unregistered server. Requires that the cluster is not frozen.
-  Task<absl::Status> SendStampToAddress(Address address, DiskId disk_id);
+  proto::LeaderStamp CreateStamp() const;
 
   absl::Status CheckActive() const;
   absl::Status CheckCallable(DiskIndex disk) const;
@@ -152,12 +149,10 @@ class LeaderContext : public ControlEnvironment {
   Task<bool> WaitForTurn(bool is_continuation);
   absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
-  proto::LeaderStamp CreateStamp() const;
 
   const Leadership leadership_;
   const UnchosenCommits unchosen_commits_;
   mutable bool has_ended_ = false;
-  bool is_freezing_ = false;
   TaskGroup tasks_;
   BackgroundQueue background_queue_{runtime, tasks_, settings.background_time_per_turn};
   DiskCatalog catalog_;

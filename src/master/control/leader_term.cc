@@ -68,10 +68,8 @@ absl::Status LeaderTerm::CheckReady() const {
 
 absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack) {
-  if (context_.IsFrozen()) {
-    return absl::UnavailableError("the cluster is frozen: " +
-                                  context_.GetState().GetFreezeReason());
-  }
+  RETURN_IF_ERROR(CheckAdmitsCommands(context_.GetRestoreState()));
+  RETURN_IF_ERROR(context_.GetState().CheckNotFrozen());
   DiskList avoided_disks;
   for (const DiskId id :
        avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
@@ -131,6 +129,7 @@ void LeaderTerm::FillActivityStatus(proto::ClusterStatus& status) const {
 
   *status.mutable_traffic() = monitor_.GetTraffic();
   status.set_freeze_reason(context_.GetState().GetFreezeReason());
+  status.set_is_awaiting_server_quorum(IsAwaitingServerQuorum(context_.GetRestoreState()));
   *status.mutable_background_policy() = context_.GetState().GetBackgroundPolicy();
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/clock.h"
 #include "common/identifiers.h"
+#include "master/restore/restore_state.h"
 #include "metadata/cluster/cluster_state.h"
 #include "paxos/replicated_log.h"
 #include "proto/cluster.pb.h"
@@ -35,9 +36,13 @@ class MasterContext {
   // True while a client session exists, or the files that ended with one still reference chunks.
   virtual bool HasClientState() const = 0;
 
-  // True from the acceptance of a restore until a new backup has finished, for at most
-  // `trash.lifetime`. Until then, the latest backup can need replicas that this state does not.
-  virtual bool MayRestoreOtherBackup() const = 0;
+  // See BatchResponse.history_version.
+  virtual uint64_t GetHistoryVersion() const = 0;
+
+  virtual RestoreState GetRestoreState() const = 0;
+  bool MayRestoreOtherBackup() const { return GetRestoreState() != RestoreState::kServing; }
+  // Only HistoryConfirmer and RollbackDetector change it.
+  virtual RestoreEvidence& GetRestoreEvidence() = 0;
 
   // See ReplicatedLog::WaitForReadIndex().
   virtual Task<absl::Status> WaitForReadIndex(TimePoint deadline) = 0;

@@ -75,7 +75,7 @@ Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::Handl
     RequestContext context, Message<proto::DrainRequest> request) {
   CO_RETURN_IF_ERROR(co_await AuthorizeChange(context, request.header));
   if (!request.header.is_poll()) {
-    CO_RETURN_IF_ERROR(CheckNotFrozen());
+    CO_RETURN_IF_ERROR(CheckAllowsChanges());
     WriteAuditRecord(log_.GetState(), context.principal, request.header);
   }
   absl::StatusOr<proto::DrainResponse> response = co_await controller_.Drain(request.header);
@@ -114,8 +114,9 @@ Task<absl::Status> AdministrationService::AuthorizeChange(
   co_return status;
 }
 
-absl::Status AdministrationService::CheckNotFrozen() const {
-  if (!log_.IsRollbackPending()) return absl::OkStatus();
+absl::Status AdministrationService::CheckAllowsChanges() const {
+  const RestoreState state = log_.GetRestoreState();
+  if (state != RestoreState::kFrozen) return CheckAdmitsCommands(state);
   return absl::FailedPreconditionError(
       "the cluster is frozen and refuses changes; check it, then run `rackfs accept-restore`");
 }
@@ -137,13 +138,13 @@ Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Me
 
 Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
                                                             TimePoint deadline) {
-  CO_RETURN_IF_ERROR(CheckNotFrozen());
+  CO_RETURN_IF_ERROR(CheckAllowsChanges());
   // Without the lock, so that the attempts of a request wait for a silent master concurrently.
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
   const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
   if (!lock) co_return MakeConcurrentChangeError();
   CO_RETURN_IF_ERROR(log_.CheckLeadership());
-  CO_RETURN_IF_ERROR(CheckNotFrozen());
+  CO_RETURN_IF_ERROR(CheckAllowsChanges());
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
   proto::ClusterCommand command;
   command.mutable_raise_feature_level()->set_feature_level(level);
@@ -155,10 +156,10 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
   proto::ClusterCommand command;
   switch (request.operation_case()) {
     case proto::AdministrationRequest::kMaintenance:
-      CO_RETURN_IF_ERROR(CheckNotFrozen());
+      CO_RETURN_IF_ERROR(CheckAllowsChanges());
       co_return co_await controller_.SetMaintenance(request.maintenance());
     case proto::AdministrationRequest::kAcceptRestore:
-      co_return co_await controller_.AcceptRestore();
+      co_return co_await controller_.AcceptRestore(request.accept_restore());
     case proto::AdministrationRequest::kReplaceMaster: {
       const auto& change = request.replace_master();
       Member member{change.new_name(), change.new_address(), change.new_rack()};
@@ -167,24 +168,25 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
     case proto::AdministrationRequest::kRaiseFeatureLevel:
       co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(), deadline);
     case proto::AdministrationRequest::kRemoveServer:
-      CO_RETURN_IF_ERROR(CheckNotFrozen());
+      CO_RETURN_IF_ERROR(CheckAllowsChanges());
       co_return co_await controller_.RemoveServer(request.remove_server());
     case proto::AdministrationRequest::kUpdateBackgroundPolicy:
-      CO_RETURN_IF_ERROR(CheckNotFrozen());
+      CO_RETURN_IF_ERROR(CheckAllowsChanges());
       CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
       *command.mutable_update_background_policy() = request.update_background_policy();
       break;
     case proto::AdministrationRequest::kStartBackup:
-      CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
+      CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));
       // The acceptance would count it as finished even if it fails.
       if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3))
-        CO_RETURN_IF_ERROR(CheckNotFrozen());
+        CO_RETURN_IF_ERROR(CheckAllowsChanges());
       command.mutable_start_backup();
       break;
     case proto::AdministrationRequest::kFinishBackup:
       *command.mutable_finish_backup() = request.finish_backup();
       CO_RETURN_IF_ERROR((co_await log_.ProposeCommand(std::move(command))).status());
-      co_return CheckBackup(log_.GetClusterState(), request.finish_backup());
+      CO_RETURN_IF_ERROR(CheckBackup(log_.GetClusterState(), request.finish_backup()));
+      co_return co_await controller_.WaitForBackupStamp();
     case proto::AdministrationRequest::kCheckBackup:
       co_return CheckBackup(log_.GetClusterState(), request.check_backup());
     case proto::AdministrationRequest::OPERATION_NOT_SET:

@@ -34,7 +34,7 @@ class AdministrationService {
   // Also writes a refusal to the audit log. `request` must outlive the call.
   Task<absl::Status> AuthorizeChange(RequestContext context,
                                      const google::protobuf::Message& request);
-  absl::Status CheckNotFrozen() const;
+  absl::Status CheckAllowsChanges() const;
   Task<absl::Status> ReplaceMaster(std::string old_name, Member new_member, TimePoint deadline);
   Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, TimePoint deadline);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);

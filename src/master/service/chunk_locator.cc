@@ -76,7 +76,7 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
     location.set_state(state);
     location.set_is_disk_unhealthy(is_disk_unhealthy);
     // The lost history may have deleted any replica. The client then asks the chunkserver.
-    if (log_.IsRollbackPending()) location.set_is_suspect(true);
+    if (log_.GetRestoreState() == RestoreState::kFrozen) location.set_is_suspect(true);
   }
 
   grant.set_chunk_id(chunk_id);
@@ -171,7 +171,8 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   if (replica.state == ReplicaState::kDamaged) return "damaged";
   // A disk that has restarted may be an old one until its inventory has been compared.
   // A frozen cluster compares none, and leaves the check of each replica to the client.
-  const bool is_unconfirmed = !disk.is_reconciled && !log_.IsRollbackPending();
+  const bool is_unconfirmed =
+      !disk.is_reconciled && log_.GetRestoreState() != RestoreState::kFrozen;
   return is_unconfirmed || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
 }
 

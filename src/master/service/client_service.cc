@@ -45,14 +45,6 @@ uint64_t EstimateBatchReplyBytes(const proto::BatchRequest& request) {
   return std::min<uint64_t>(requests.ok() ? requests->size() * kKiB : 0, kMaxBatchReplyBytes);
 }
 
-// True from the election of a restored leader until its FreezeCluster command is applied.
-bool IsFreezePending(const CommandLog& log) {
-  const ClusterState& state = log.GetClusterState();
-  const std::optional<Leadership> leadership = log.GetLog().GetLeadership();
-  return leadership && leadership->restore_epoch != state.GetRestoreEpoch() &&
-         state.GetFreezeReason().empty();
-}
-
 absl::Status CheckMutationSize(size_t size) {
   if (size <= kMaxMutationBytes) return absl::OkStatus();
   return absl::InvalidArgumentError(
@@ -224,7 +216,7 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
                       co_await query_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
+  CO_RETURN_IF_ERROR(CheckAdmitsQueries(log_.GetRestoreState()));
   Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
   absl::Status status;
@@ -304,7 +296,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
       const FairQueue::Permit permit,
       co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
+  CO_RETURN_IF_ERROR(CheckAdmitsQueries(log_.GetRestoreState()));
   Message<proto::BatchResponse> reply;
   const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
   co_await query_scheduler_.RunWork(context.team_id, answer_queries);
@@ -362,14 +354,11 @@ Task<absl::Status> ClientService::ApplyFencedPublications(
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
   if (const absl::Status refusal = log_.AdmitLeaderRequest(context); !refusal.ok()) {
     // A client reports its last error, which can be the redirection of a follower.
-    const absl::Status history_status = controller_.CheckHistoryIsConfirmed();
+    const absl::Status history_status = CheckAdmitsCommands(log_.GetRestoreState());
     if (history_status.ok() || !log_.GetLog().GetLeader()) co_return refusal;
     co_return AddContext(refusal, std::string(history_status.message()));
   }
-  if (IsFreezePending(log_)) {
-    co_return MakeOverloadedError("the restored masters are about to freeze the cluster", 100ms);
-  }
-  CO_RETURN_IF_ERROR(controller_.CheckHistoryIsConfirmed());
+  CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));
   // The state machine authenticates too; this keeps revoked keys from filling the log.
   if (!log_.GetState().Authenticate(context.principal).ok()) {
     CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
@@ -447,7 +436,8 @@ absl::Status ClientService::AnswerQuery(const Principal& principal,
                                         const proto::QueryRequest& request,
                                         proto::QueryResponse& response, uint64_t& read_bytes) {
   // The lost history may have deleted the replicas of any extent.
-  if (request.lookup_extents().skips_available_extents() && log_.IsRollbackPending()) {
+  if (request.lookup_extents().skips_available_extents() &&
+      log_.GetRestoreState() == RestoreState::kFrozen) {
     proto::QueryRequest full_request = request;
     full_request.mutable_lookup_extents()->clear_skips_available_extents();
     RETURN_IF_ERROR(log_.GetState().AnswerQuery(principal, full_request, response));

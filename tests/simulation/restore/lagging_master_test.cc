@@ -16,7 +16,6 @@ class MissedFreezeTest : public RestoreTest, public testing::WithParamInterface<
  protected:
   void SetUp() override {
     options_.master_count = 3;
-    options_.master.control.initial_feature_level = kFeatureLevel2;
     options_.master.trash_lifetime = 3min;
     if (GetParam()) options_.master.paxos.snapshot_log_bytes = 32 * kKiB;
     StartCluster(1);
@@ -31,12 +30,13 @@ class MissedFreezeTest : public RestoreTest, public testing::WithParamInterface<
     WaitUntilFrozen();
     GetWorld().RunFor(options_.master.trash_lifetime);
     ASSERT_OK(AcceptRestore());
+    const LogIndex acceptance_index = cluster_->FindLeader()->master->GetLog()->GetAppliedIndex();
     for (int index = 0; GetParam() && index < 1000; ++index) {
       ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%0200d", index))));
     }
     follower.process->Resume();
     GetWorld().RunFor(5s);
-    ASSERT_EQ(follower.master->GetState()->GetAppliedAcceptanceUnixMs() == 0, GetParam());
+    ASSERT_EQ(!follower.master->GetLog()->FindAppliedBallot(acceptance_index), GetParam());
     ElectMaster(follower);
   }
 
@@ -111,10 +111,7 @@ TEST_P(MissedFreezeTest, RestartedMastersProtectTheLatestBackupAndTheTrash) {
   EXPECT_OK(RemoveHolder());
 }
 
-TEST_P(MissedFreezeTest, RestartAtLevel3NeitherEndsNorRenewsTheProtection) {
-  ASSERT_OK(Administer([](auto& request) {
-    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
-  }));
+TEST_P(MissedFreezeTest, RestartNeitherEndsNorRenewsTheProtection) {
   RestartAllMasters();
   ASSERT_OK(Drain(holder_name_));
   GetWorld().RunFor(20s);
@@ -127,7 +124,7 @@ TEST_P(MissedFreezeTest, RestartAtLevel3NeitherEndsNorRenewsTheProtection) {
 INSTANTIATE_TEST_SUITE_P(CatchUp, MissedFreezeTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "FromSnapshot" : "FromLog"; });
 
-TEST_F(RestoreTest, ApplyingARemovalWithdrawsTheConfirmationOfThatServerImmediately) {
+TEST_F(RestoreTest, RemovedServerConfirmsAFollowerNeitherBeforeNorAfterItAppliesTheRemoval) {
   StartCluster(1);
   Nodes chunkservers = SelectNodes();
   const std::string removed_name = chunkservers.back()->GetName();
@@ -144,7 +141,7 @@ TEST_F(RestoreTest, ApplyingARemovalWithdrawsTheConfirmationOfThatServerImmediat
   CutPower(masters);
   StartNodes({follower});
   GetWorld().RunFor(10s);
-  ASSERT_OK(follower->master->GetController()->CheckHistoryIsConfirmed());
+  ASSERT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 
   StartNodes(masters);
   const auto is_removal_applied = [&] {
@@ -152,7 +149,7 @@ TEST_F(RestoreTest, ApplyingARemovalWithdrawsTheConfirmationOfThatServerImmediat
   };
   ASSERT_TRUE(GetWorld().RunUntil(is_removal_applied, 30s));
 
-  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+  EXPECT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 }
 
 }  // namespace

@@ -140,12 +140,12 @@ TEST_F(RestoreTest, ServerOfAnotherRestoreWithTheSameEpochFreezesAgain) {
   CutPower(SelectNodes());
   RestoreBackup();
   StartNodes(other_nodes);
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptWithoutQuorum());
   GetWorld().RunFor(5s);
   CutPower(other_nodes);
   RestoreBackup();
   StartNodes(absent_nodes);
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptWithoutQuorum());
   // A new leader far ahead in the log hides the conflict of the log indexes.
   for (int index = 0; index < 200; ++index) {
     ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%d", index))));

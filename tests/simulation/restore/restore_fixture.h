@@ -29,8 +29,15 @@ class RestoreTest : public ControlTest {
     WaitUntilFrozen();
   }
 
+  // Also accepts a state that is older than the last backup.
   absl::Status AcceptRestore() {
-    return Administer([&](auto& request) { request.mutable_accept_restore(); });
+    return Administer(
+        [&](auto& request) { request.mutable_accept_restore()->set_discards_later_backup(true); });
+  }
+
+  absl::Status AcceptWithoutQuorum() {
+    return Administer(
+        [](auto& request) { request.mutable_accept_restore()->set_skips_quorum(true); });
   }
 
   // Returns the content of `path`, or the text of the error.

@@ -122,7 +122,7 @@ class RestoreOrderTest : public RestoreTest {
     StartNodes({&server});
 
     RestartFromImages(old_images, old_images.size());
-    EXPECT_THAT(ReadText("/new"), HasSubstr("no chunkserver has confirmed"));
+    EXPECT_THAT(ReadText("/new"), HasSubstr("too few chunkservers have confirmed"));
     RestartMasters();
     EXPECT_FALSE(client_.RunTask(client_.core->CreateDirectory("/lost")).ok());
 
@@ -264,13 +264,16 @@ TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmMastersWithOldDisks) {
   ASSERT_OK(RemoveServer(removed_name));
   GetWorld().RunFor(5s);
   const auto old_images = SaveImages();
+  // A running server would receive the stamp of the write, and freeze the cluster.
+  CutPower({SelectNodes().back()});
   ASSERT_OK(WriteText("/new", "text"));
   GetWorld().RunFor(5s);
 
   CutPower(chunkservers);
+  StartNodes({SelectNodes().back()});
   RestartFromImages(old_images, old_images.size());
 
-  EXPECT_THAT(ReadText("/new"), HasSubstr("no chunkserver has confirmed"));
+  EXPECT_THAT(ReadText("/new"), HasSubstr("too few chunkservers have confirmed"));
 }
 
 TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmAMasterThatAppliesTheRemovalLate) {
@@ -293,7 +296,7 @@ TEST_F(RestoreOrderTest, RemovedServerDoesNotConfirmAMasterThatAppliesTheRemoval
   StartNodes(masters);
   GetWorld().RunFor(10s);
 
-  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+  EXPECT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 }
 
 TEST_F(RestoreOrderTest, RemovedServerFreezesMastersWhoseDisksPrecedeItsRemoval) {
@@ -348,7 +351,8 @@ TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAFollowerThatAppliesTheRec
   CutPower(SelectNodes());
   GetWorld().RunFor(1s);
   // A record stores the commit index of the entries before it.
-  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/directory")));
+  RestartMasters();
+  GetWorld().RunFor(5s);
   const auto old_images = SaveImages();
   StartNodes(SelectNodes());
   ASSERT_OK(WriteText("/new", "text"));
@@ -362,7 +366,7 @@ TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAFollowerThatAppliesTheRec
   StartNodes(SelectNodes("master"));
   GetWorld().RunFor(10s);
 
-  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+  EXPECT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 }
 
 TEST_F(RestoreOrderTest, ServerWithoutAStampConfirmsMastersAfterAPowerCutOfANewCluster) {
@@ -451,19 +455,26 @@ TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAMasterThatAppliesLevel3La
   GetWorld().RunFor(10s);
 
   ASSERT_EQ(follower->master->GetState()->GetClusterState().GetFeatureLevel(), kFeatureLevel3);
-  EXPECT_FALSE(follower->master->GetController()->CheckHistoryIsConfirmed().ok());
+  EXPECT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 }
 
 TEST_F(RestoreOrderTest, RenamedServerConfirmsStartingMasters) {
   options_.master.control.dead_timeout = 5min;
   StartCluster(1);
-  RestartFirstServerAs(RemoveLastServer());
+  ServerNode* renamed_server = RemoveLastServer();
+  RestartFirstServerAs(renamed_server);
+  // These complete the quorum, but have no stamp.
+  Nodes other_servers = SelectNodes();
+  other_servers.erase(other_servers.begin());
+  std::erase(other_servers, renamed_server);
+  WipeServers(other_servers);
+  StartNodes(other_servers);
 
   StartNodes(SelectNodes("master"));
   GetWorld().RunFor(10s);
 
   for (const ServerNode* master : SelectNodes("master")) {
-    EXPECT_OK(master->master->GetController()->CheckHistoryIsConfirmed());
+    EXPECT_OK(CheckAdmitsQueries(master->master->GetController()->GetRestoreState()));
   }
   EXPECT_OK(client_.RunTask(client_.core->CreateDirectory("/new")));
 }
@@ -479,11 +490,11 @@ TEST_F(RestoreOrderTest, RenamedServerOfALaterRestoreDoesNotConfirmSupersededMas
 
   RestartFromImages(old_images, old_images.size());
   const ClusterController& controller = *SelectNodes("master").front()->master->GetController();
-  EXPECT_THAT(controller.CheckHistoryIsConfirmed().ToString(), HasSubstr("superseded"));
+  EXPECT_THAT(CheckAdmitsQueries(controller.GetRestoreState()).ToString(), HasSubstr("superseded"));
 
   CutPower({renamed_server});
   GetWorld().RunFor(30s);
-  EXPECT_FALSE(controller.CheckHistoryIsConfirmed().ok());
+  EXPECT_FALSE(CheckAdmitsQueries(controller.GetRestoreState()).ok());
 }
 
 TEST_F(RestoreOrderTest, SupersededMastersStartNoBackup) {

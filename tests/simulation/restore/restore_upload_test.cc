@@ -70,7 +70,7 @@ class RestoredUploadTest : public RestoreTest {
     ASSERT_NO_FATAL_FAILURE(BackUpUpload(is_deleted));
     CutPower(is_deleted ? Nodes{holders_.front()} : holders_);
     RestoreBackup();
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(is_deleted ? AcceptRestore() : AcceptWithoutQuorum());
     GetWorld().RunFor(20s);
   }
 

@@ -39,7 +39,7 @@ void InventoryReconciler::ExamineDisk(DiskIndex disk) {
   }
   const bool is_due = !context_.GetServers().GetDisk(disk).is_reconciled ||
                       context_.GetTime() >= next_audit_times_[disk];
-  if (is_due && context_.GetCatalog().GetDisk(disk).is_reachable && !context_.IsFrozen()) {
+  if (is_due && context_.GetCatalog().GetDisk(disk).is_reachable && context_.AllowsChanges()) {
     next_audit_times_[disk] = context_.GetTime() + context_.runtime.AddJitter(interval);
     queue_.Schedule(disk);
   }

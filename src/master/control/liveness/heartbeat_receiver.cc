@@ -41,6 +41,7 @@ void ClearCounters(proto::Heartbeat& heartbeat) {
   heartbeat.clear_client_write_bytes();
   heartbeat.clear_repair_bytes();
   heartbeat.clear_scrub_bytes();
+  if (heartbeat.has_highest_stamp()) heartbeat.mutable_highest_stamp()->clear_applied_log_index();
   for (proto::DiskHealth& disk : *heartbeat.mutable_disks()) {
     disk.clear_available_bytes();
     disk.clear_queue_length();
@@ -81,6 +82,21 @@ void HeartbeatReceiver::SetServerCounts(
 void HeartbeatReceiver::AnnounceRepair() {
   const MutexLock lock(mutex_);
   repair_announcement_end_ = arrivals_.listening_time + kRepairAnnouncementDuration;
+}
+
+void HeartbeatReceiver::SetStamp(std::optional<proto::LeaderStamp> stamp) {
+  const MutexLock lock(mutex_);
+  stamp_ = std::move(stamp);
+}
+
+void HeartbeatReceiver::AddStampRecipient(const proto::Heartbeat& heartbeat) {
+  const MutexLock lock(mutex_);
+  recipient_boot_ids_[heartbeat.name()] = heartbeat.boot_id();
+}
+
+void HeartbeatReceiver::ClearStampRecipients() {
+  const MutexLock lock(mutex_);
+  recipient_boot_ids_.clear();
 }
 
 Task<> HeartbeatReceiver::ReceiveHeartbeats() {
@@ -202,6 +218,10 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
     if (const auto entry = server_counts_.find(heartbeat.name()); entry != server_counts_.end()) {
       reply.set_host_server_count(entry->second.host_server_count);
       reply.set_rack_server_count(entry->second.rack_server_count);
+    }
+    if (const auto entry = recipient_boot_ids_.find(heartbeat.name());
+        stamp_ && entry != recipient_boot_ids_.end() && entry->second == heartbeat.boot_id()) {
+      *reply.mutable_stamp() = *stamp_;
     }
     reply.set_max_failing_balance_seconds(reply_content_.max_failing_balance / 1s);
     reply.set_is_repair_active(arrivals_.listening_time < repair_announcement_end_);

@@ -70,6 +70,12 @@ class HeartbeatReceiver {
   // Sets HeartbeatReply::is_repair_active for the next seconds.
   void AnnounceRepair();
 
+  // Sets HeartbeatReply::stamp for the boots that are passed to AddStampRecipient(). Any other
+  // server would overwrite a stamp that the leader has not checked.
+  void SetStamp(std::optional<proto::LeaderStamp> stamp);
+  void AddStampRecipient(const proto::Heartbeat& heartbeat);
+  void ClearStampRecipients();
+
  private:
   struct Sender {
     size_t index = 0;
@@ -115,6 +121,8 @@ class HeartbeatReceiver {
   uint64_t take_count_ ABSL_GUARDED_BY(mutex_) = 0;
   ReplyContent reply_content_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<std::string, ServerCounts> server_counts_ ABSL_GUARDED_BY(mutex_);
+  std::optional<proto::LeaderStamp> stamp_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<std::string, uint64_t> recipient_boot_ids_ ABSL_GUARDED_BY(mutex_);
   // A listening time.
   Duration repair_announcement_end_ ABSL_GUARDED_BY(mutex_){};
 };

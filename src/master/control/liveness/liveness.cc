@@ -106,6 +106,15 @@ bool LivenessMonitor::IsHeardByPeer(ServerIndex server_index) const {
   });
 }
 
+bool LivenessMonitor::HasConfirmedPeer() const {
+  return std::ranges::any_of(peer_views_, [&](const auto& entry) {
+    const std::optional<proto::ConfirmedHistory>& history = entry.second.confirmed_history;
+    return history && entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
+           history->history_id() == context_.GetClusterState().GetHistoryId() &&
+           history->history_version() == context_.GetHistoryVersion();
+  });
+}
+
 Duration LivenessMonitor::GetCarriedOutageTime(ServerIndex server_index) const {
   return std::max(GetSilence(outage_balances_, server_index) - settings_.dead_timeout, Duration());
 }
@@ -272,6 +281,8 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   }
   view.request_time = request_time;
   view.release_version = reply->release_version();
+  view.confirmed_history.reset();
+  if (reply->has_confirmed_history()) view.confirmed_history = reply->confirmed_history();
   view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
   view.unreliable_servers.assign(reply->unreliable_server_indexes().begin(),
                                  reply->unreliable_server_indexes().end());
@@ -385,6 +396,10 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   view.set_max_feature_level(kMaxFeatureLevel);
   view.mutable_unreliable_server_indexes()->Add(local_unreliable_servers_.begin(),
                                                 local_unreliable_servers_.end());
+  if (AllowsChanges(context_.GetRestoreState())) {
+    view.mutable_confirmed_history()->set_history_id(context_.GetClusterState().GetHistoryId());
+    view.mutable_confirmed_history()->set_history_version(context_.GetHistoryVersion());
+  }
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
   for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
     if (GetLocalSilence(index) < kMinReportedSilence) continue;

@@ -99,6 +99,14 @@ class LivenessMonitor {
   // Tells the chunkservers, for the next seconds, to keep client traffic from starving repair.
   void AnnounceRepair() { receiver_.AnnounceRepair(); }
 
+  HeartbeatReceiver& GetReceiver() { return receiver_; }
+
+  // True if a server quorum has confirmed the current history of this master to a running peer.
+  bool HasConfirmedPeer() const;
+
+  // True once every live server has had the suspect timeout to reach this master.
+  bool HasHeardLiveServers() const { return listening_time_ >= settings_.GetSuspectTimeout(); }
+
  private:
   struct PeerView {
     TimePoint request_time = TimePoint::min();
@@ -107,6 +115,7 @@ class LivenessMonitor {
     std::vector<Duration> silences;
     std::vector<ServerIndex> unreliable_servers;
     std::string release_version;
+    std::optional<proto::ConfirmedHistory> confirmed_history;
     bool is_request_pending = false;
   };
 

@@ -15,24 +15,12 @@ namespace {
 constexpr Duration kForeignServerTimeout = 2s;
 
 constexpr Duration kRetryInterval = 100ms;
-constexpr Duration kStampInterval = 1s;
-
-// Shorter than the timeout of a client's first attempt.
-constexpr Duration kAcceptanceTimeout = 1s;
-
-bool IsServerRemoved(const ServerTable& servers, const std::string& name) {
-  if (servers.FindServer(name)) return false;
-  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
-    if (servers.GetServer(index).name == name) return true;
-  }
-  return false;
-}
 
 }  // namespace
 
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
                               const Leadership& leadership, LogIndex applied_log_index,
-                              std::optional<Ballot> entry_ballot) {
+                              std::optional<uint64_t> entry_boot_id) {
   if (stamp.history_id() == 0) return "";
   if (stamp.history_id() != state.GetHistoryId()) {
     return absl::StrFormat("server_history_id=%016x master_history_id=%016x", stamp.history_id(),
@@ -60,37 +48,32 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                            known_log_index);
   }
   // The sender appended that entry itself, but may have raised its round since its first entry.
-  if (!entry_ballot || entry_ballot->boot_id == ballot.boot_id) return "";
+  if (!entry_boot_id || *entry_boot_id == ballot.boot_id) return "";
   return absl::StrFormat("log_index=%d server_ballot_boot_id=%016x master_ballot_boot_id=%016x",
-                         stamp.applied_log_index(), ballot.boot_id, entry_ballot->boot_id);
+                         stamp.applied_log_index(), ballot.boot_id, *entry_boot_id);
 }
 
-bool HasStampedServer(const ClusterState& state) {
-  // Leaders of earlier releases can have used every disk without sending a stamp.
-  if (state.GetFeatureLevel() < kFeatureLevel3) return false;
+bool HasUsedServer(const ClusterState& state) {
+  if (state.GetChunks().GetChunkCount() > 0) return true;
   const ServerTable& servers = state.GetServers();
-  // A disk stores a stamp before it is reconciled, and receives chunks only afterwards.
   for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk) {
     if (servers.GetDisk(disk).is_reconciled) return true;
   }
-  return state.GetChunks().GetChunkCount() > 0;
+  return false;
 }
 
 RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
   const ClusterState& state = context_.GetState();
   // The stamps need not reveal a restore: the lost history may have sent none.
-  if (state.GetHistoryId() != 0 && !context_.IsFrozen() &&
+  if (state.GetHistoryId() != 0 && CanStartFreeze() &&
       state.GetRestoreEpoch() != context_.GetLeadership().restore_epoch) {
-    context_.SetFreezing(true);
+    SetRollbackSuspected(true);
     context_.Spawn(FreezeRestoredCluster());
   }
   context_.Spawn(MonitorMembers());
-  context_.Spawn(SendStampsPeriodically());
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {
-  // A removed server takes no part in changes, so its stamp can reveal a rollback but exclude none.
-  has_checked_stamp_ = has_checked_stamp_ || !IsServerRemoved(context_.GetServers(), server_name);
   if (FindConflict(stamp).empty()) return true;
   if (stamp.history_id() == context_.GetState().GetHistoryId()) {
     highest_epoch_ = std::max(highest_epoch_, stamp.epoch());
@@ -98,50 +81,42 @@ bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::L
     foreign_server_name_ = server_name;
     foreign_server_time_ = context_.GetTime();
   }
-  if (!context_.IsFrozen()) {
-    context_.SetFreezing(true);
+  if (CanStartFreeze()) {
+    SetRollbackSuspected(true);
     context_.Spawn(ConfirmRollback(server_name, stamp));
   }
   return false;
 }
 
-Task<absl::Status> RollbackDetector::AcceptRestore(
-    std::function<absl::Status()> check_precondition) {
-  CO_RETURN_IF_ERROR(check_precondition());
+bool RollbackDetector::CheckHeartbeat(const proto::Heartbeat& heartbeat) {
+  const ClusterState& state = context_.GetState();
+  const bool is_trusted =
+      CheckStamp(heartbeat) || (!state.GetFreezeReason().empty() &&
+                                heartbeat.highest_stamp().history_id() == state.GetHistoryId());
+  if (is_trusted && context_.IsActive()) {
+    context_.liveness.GetReceiver().AddStampRecipient(heartbeat);
+  }
+  return is_trusted;
+}
+
+absl::Status RollbackDetector::CheckNoOtherHistory() const {
   if (!foreign_server_name_.empty() &&
       context_.GetTime() < foreign_server_time_ + kForeignServerTimeout) {
-    co_return absl::FailedPreconditionError(absl::StrFormat(
+    return absl::FailedPreconditionError(absl::StrFormat(
         "a chunkserver holds the data of another master group; restore that group's state, or stop "
         "the chunkserver: server=%s",
         foreign_server_name_));
   }
   if (const std::string name = FindMemberWithLostCommits(); !name.empty()) {
-    co_return absl::FailedPreconditionError(absl::StrFormat(
+    return absl::FailedPreconditionError(absl::StrFormat(
         "a master holds acknowledged changes that the others have lost; run `master-state recover` "
         "on it to keep them, or stop it and empty its data directory: master=%s",
         name));
   }
-  if (!context_.IsFrozen()) {
-    co_return context_.is_history_confirmed ? absl::OkStatus() : CheckServerHasReported();
-  }
-  if (context_.GetState().GetFreezeReason().empty()) {
-    co_return absl::UnavailableError("the leader is still examining a possible rollback");
-  }
-  // ExpiryManager ends the sessions of a frozen cluster. The lost history may have published their
-  // staging files, so these must be released before StartEpoch, which cancels pending deletions.
-  const auto is_ready = [this] {
-    return !context_.master.HasClientState() && CheckServerHasReported().ok();
-  };
-  const TimePoint deadline = context_.GetTime() + kAcceptanceTimeout;
-  while (!is_ready() && context_.GetTime() < deadline) {
-    if (!co_await context_.Sleep(kRetryInterval)) co_return context_.CheckActive();
-  }
-  if (!context_.IsFrozen()) co_return absl::OkStatus();
-  if (context_.master.HasClientState()) {
-    co_return MakeOverloadedError("the restored sessions have not ended yet", kRetryInterval);
-  }
-  CO_RETURN_IF_ERROR(CheckServerHasReported());
-  CO_RETURN_IF_ERROR(check_precondition());
+  return absl::OkStatus();
+}
+
+Task<absl::Status> RollbackDetector::StartEpoch() {
   proto::ClusterCommand command;
   command.mutable_start_epoch()->set_epoch(
       std::max(highest_epoch_, context_.GetState().GetEpoch()) + 1);
@@ -150,17 +125,23 @@ Task<absl::Status> RollbackDetector::AcceptRestore(
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
-absl::Status RollbackDetector::CheckServerHasReported() const {
-  if (has_checked_stamp_ || context_.GetServers().GetServerCount() == 0) return absl::OkStatus();
-  return WithReason(
-      absl::UnavailableError("no chunkserver has reported its epoch; start the chunkservers"),
-      ErrorReason::kTooFewRacks);
+bool RollbackDetector::CanStartFreeze() const {
+  return context_.IsActive() && context_.GetState().GetFreezeReason().empty() &&
+         !context_.master.GetRestoreEvidence().is_rollback_suspected;
+}
+
+void RollbackDetector::SetRollbackSuspected(bool is_suspected) {
+  // The flag may already belong to the next term.
+  if (context_.IsActive())
+    context_.master.GetRestoreEvidence().is_rollback_suspected = is_suspected;
 }
 
 std::string RollbackDetector::FindConflict(const proto::LeaderStamp& stamp) const {
   const ReplicatedLog& log = context_.master.GetLog();
+  const std::optional<Ballot> ballot = log.FindAppliedBallot(stamp.applied_log_index());
   return FindStampConflict(stamp, context_.GetState(), context_.GetLeadership(),
-                           log.GetAppliedIndex(), log.FindAppliedBallot(stamp.applied_log_index()));
+                           log.GetAppliedIndex(),
+                           ballot ? std::optional(ballot->boot_id) : std::nullopt);
 }
 
 Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderStamp stamp) {
@@ -176,7 +157,7 @@ Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderS
         server_name, conflict);
     if ((co_await Freeze(reason)).ok()) break;
   } while (co_await context_.Sleep(kRetryInterval));
-  context_.SetFreezing(false);
+  SetRollbackSuspected(false);
 }
 
 std::string RollbackDetector::FindMemberWithLostCommits() const {
@@ -195,47 +176,19 @@ Task<> RollbackDetector::MonitorMembers() {
     if (const std::string name = context_.master.GetLog().GetRestoredMemberName(); !name.empty()) {
       reason = "a master has been restored into a newer group: master=" + name;
     }
-    if (reason.empty() || context_.IsFrozen()) continue;
-    context_.SetFreezing(true);
+    if (reason.empty() || !CanStartFreeze()) continue;
+    SetRollbackSuspected(true);
     // A failed proposal is repeated in the next iteration.
     (co_await Freeze(std::move(reason))).IgnoreError();
-    context_.SetFreezing(false);
+    SetRollbackSuspected(false);
   }
-}
-
-Task<> RollbackDetector::SendStampsPeriodically() {
-  const DiskCatalog& catalog = context_.GetCatalog();
-  const auto is_healthy = [&](DiskIndex disk) {
-    return disk < catalog.GetDiskCount() &&
-           catalog.GetDisk(disk).condition == DiskCondition::kHealthy;
-  };
-  ServerIndex server = 0;
-  while (co_await context_.Sleep(kStampInterval)) {
-    if (context_.master.GetLog().GetAppliedIndex() == stamped_log_index_) continue;
-    const ServerTable& servers = context_.GetServers();
-    for (size_t count = 0; count < servers.GetServerCount(); ++count) {
-      server = (server + 1) % servers.GetServerCount();
-      const std::vector<DiskIndex>& disks = servers.GetServer(server).disks;
-      const auto disk = std::ranges::find_if(disks, is_healthy);
-      if (disk == disks.end()) continue;
-      // A server that does not answer must not delay the next one.
-      context_.Spawn(SendStamp(*disk));
-      break;
-    }
-  }
-}
-
-Task<> RollbackDetector::SendStamp(DiskIndex disk) {
-  const LogIndex log_index = context_.master.GetLog().GetAppliedIndex();
-  if (!(co_await context_.SendStamp(disk)).ok()) co_return;
-  stamped_log_index_ = std::max(stamped_log_index_, log_index);
 }
 
 Task<> RollbackDetector::FreezeRestoredCluster() {
   while (!(co_await Freeze("the masters were restored and may have lost recent changes")).ok()) {
     if (!co_await context_.Sleep(kRetryInterval)) co_return;
   }
-  context_.SetFreezing(false);
+  SetRollbackSuspected(false);
 }
 
 Task<absl::Status> RollbackDetector::Freeze(std::string reason) {

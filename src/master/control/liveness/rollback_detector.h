@@ -9,11 +9,11 @@
 namespace rackfs {
 
 // Returns an empty string if a chunkserver can have received `stamp` from an earlier or the current
-// leader of this log, and otherwise the contradiction. `entry_ballot` is the ballot of this log's
-// entry at the applied index of `stamp`, if known.
+// leader of this log, and otherwise the contradiction. `entry_boot_id` identifies the leader that
+// appended this log's entry at the applied index of `stamp`, if known.
 std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterState& state,
                               const Leadership& leadership, LogIndex applied_log_index,
-                              std::optional<Ballot> entry_ballot);
+                              std::optional<uint64_t> entry_boot_id);
 
 // Returns the server, not a removed one, that has a disk of `report`, which is a heartbeat or a
 // registration.
@@ -36,8 +36,8 @@ std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Rep
   return FindServerByDisk(servers, report);
 }
 
-// True if `state` shows that some chunkserver has stored a stamp.
-bool HasStampedServer(const ClusterState& state);
+// True if `state` shows that some disk has been reconciled or has received a chunk.
+bool HasUsedServer(const ClusterState& state);
 
 // False if the sender of `report` is unknown, new or formatted or has lost its fence, and so cannot
 // reveal a rollback.
@@ -48,7 +48,9 @@ bool CanConfirmHistory(const Report& report, const ClusterState& state) {
   if (report.highest_stamp().history_id() != 0) return true;
   // Formatting erases the stamp and changes the disk id. A lost fence yields an empty stamp.
   const bool was_never_stamped = !report.has_highest_stamp() && FindServerByDisk(servers, report);
-  return !HasStampedServer(state) && (was_never_stamped || servers.GetDiskCount() == 0);
+  // Leaders of releases before 0.3.0 can have used every disk without sending a stamp.
+  const bool has_stamped_server = state.HasFeatureLevel(kFeatureLevel3) && HasUsedServer(state);
+  return !has_stamped_server && (was_never_stamped || servers.GetDiskCount() == 0);
 }
 
 // Freezes the cluster when an operator has restored the masters, or when a chunkserver or one
@@ -61,41 +63,35 @@ class RollbackDetector {
   // leader explains the stamp, the cluster is then frozen.
   template <typename Report>
   bool CheckStamp(const Report& report) {
-    has_confirming_stamp_ = has_confirming_stamp_ || CanConfirmHistory(report, context_.GetState());
     return CheckStamp(report.name(), report.highest_stamp());
   }
 
-  bool HasCheckedStamp() const { return has_checked_stamp_; }
-  // True once a server has sent a report for which CanConfirmHistory() holds.
-  bool HasConfirmingStamp() const { return has_confirming_stamp_; }
+  // Like CheckStamp(), but a frozen leader trusts every server of its history: it sends no
+  // commands, and the acceptance makes their stamps valid. A trusted server receives the stamps of
+  // this term.
+  bool CheckHeartbeat(const proto::Heartbeat& heartbeat);
 
-  // Ends the freeze. Returns FailedPrecondition while a chunkserver or master of another history is
-  // running, and Unavailable until a chunkserver has reported and the client sessions have ended.
-  // Also fails if `check_precondition` does, before or after the wait for those. Without a
-  // freeze, only a leader whose history is unconfirmed needs the report.
-  Task<absl::Status> AcceptRestore(std::function<absl::Status()> check_precondition);
+  // Returns FailedPrecondition while a chunkserver or master of another history is running.
+  absl::Status CheckNoOtherHistory() const;
+
+  // Ends the freeze with an epoch above every one that a chunkserver has reported.
+  Task<absl::Status> StartEpoch();
 
  private:
   bool CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp);
-  absl::Status CheckServerHasReported() const;
+  // True unless the cluster is frozen or this leader is already examining a rollback.
+  bool CanStartFreeze() const;
+  void SetRollbackSuspected(bool is_suspected);
   std::string FindConflict(const proto::LeaderStamp& stamp) const;
   Task<> ConfirmRollback(std::string server_name, proto::LeaderStamp stamp);
   // Returns an empty string if there is none.
   std::string FindMemberWithLostCommits() const;
   Task<> MonitorMembers();
-  // Leaves evidence of the commits that cause no request to a chunkserver. One server that holds it
-  // suffices, so they take turns.
-  Task<> SendStampsPeriodically();
-  Task<> SendStamp(DiskIndex disk);
   Task<> FreezeRestoredCluster();
   Task<absl::Status> Freeze(std::string reason);
 
   LeaderContext& context_;
-  bool has_checked_stamp_ = false;
-  bool has_confirming_stamp_ = false;
   uint32_t highest_epoch_ = 0;
-  // The applied index of the latest periodic stamp that a chunkserver has accepted.
-  LogIndex stamped_log_index_ = 0;
   std::string foreign_server_name_;
   TimePoint foreign_server_time_;
 };

@@ -22,14 +22,14 @@ class StampConflictTest : public ::testing::Test {
   }
 
   std::string FindConflict(uint64_t history_id, uint32_t epoch, uint64_t round, LogIndex index,
-                           std::optional<Ballot> entry_ballot = std::nullopt) const {
+                           std::optional<uint64_t> entry_boot_id = std::nullopt) const {
     proto::LeaderStamp stamp;
     stamp.set_history_id(history_id);
     stamp.set_epoch(epoch);
     stamp.set_ballot_round(round);
     stamp.set_applied_log_index(index);
     return FindStampConflict(stamp, state_, {.ballot = {.round = 5}, .first_log_index = 100}, 150,
-                             entry_ballot);
+                             entry_boot_id);
   }
 
   ClusterState state_;
@@ -54,9 +54,8 @@ TEST_F(StampConflictTest, DetectsARollbackAfterTheLogHasGrownPastTheLostEntries)
 }
 
 TEST_F(StampConflictTest, RequiresThatTheSenderAppendedTheEntryAtItsAppliedIndex) {
-  EXPECT_THAT(FindConflict(7, 2, 3, 90, Ballot{.round = 4}), IsEmpty());
-  EXPECT_THAT(FindConflict(7, 2, 3, 90, Ballot{.round = 3, .boot_id = 1}),
-              HasSubstr("log_index=90"));
+  EXPECT_THAT(FindConflict(7, 2, 3, 90, /*entry_boot_id=*/0), IsEmpty());
+  EXPECT_THAT(FindConflict(7, 2, 3, 90, /*entry_boot_id=*/1), HasSubstr("log_index=90"));
 }
 
 }  // namespace

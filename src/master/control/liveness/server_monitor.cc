@@ -128,7 +128,7 @@ Task<> ServerMonitor::RefreshAllServers() {
   if (!context_.GetState().GetRepairTasks().empty()) context_.liveness.AnnounceRepair();
 
   for (const auto& heartbeat : context_.liveness.GetUnregisteredHeartbeats()) {
-    rollback_detector_.CheckStamp(*heartbeat);
+    rollback_detector_.CheckHeartbeat(*heartbeat);
     registrar_.RequestRegistration(*heartbeat);
     if (!co_await PaceRefresh(++count)) co_return;
   }
@@ -178,7 +178,8 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   }
   server.is_live = server.is_reachable && !is_failing && !server.heartbeat->is_stalled();
 
-  const bool is_replaced = !server.is_reachable && !context_.IsFrozen() && IsHeard(server_index);
+  const bool is_replaced =
+      !server.is_reachable && context_.AllowsChanges() && IsHeard(server_index);
   server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
 
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
@@ -208,11 +209,7 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
   const ServerRecord& record = context_.GetServers().GetServer(server_index);
   if (!IsHeard(server_index)) return false;
   std::shared_ptr<const proto::Heartbeat> heartbeat = context_.liveness.GetHeartbeat(server_index);
-  // A frozen leader sends no commands, and the acceptance makes the stamps of its history valid.
-  const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
-  const bool is_trusted = rollback_detector_.CheckStamp(*heartbeat) ||
-                          (!context_.GetState().GetFreezeReason().empty() &&
-                           stamp.history_id() == context_.GetState().GetHistoryId());
+  const bool is_trusted = rollback_detector_.CheckHeartbeat(*heartbeat);
   if (!MatchesRegistration(context_.GetServers(), server_index, *heartbeat)) {
     registrar_.RequestRegistration(*heartbeat);
   }
@@ -255,7 +252,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
 
   // This drain is not logged, so it ends soon after the disk works again.
   const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
-                          !context_.IsFrozen() && !IsInMaintenance(record);
+                          context_.AllowsChanges() && !IsInMaintenance(record);
   const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
                              context_.liveness.GetUnreliableServers().contains(disk.server_index);
   // A disk that works at the moment stays in service if writes need its rack.
@@ -346,8 +343,9 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
   // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
   const bool is_gone = GetOutageTime(server_index) >= context_.settings.dead_timeout ||
                        servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
+  // Dead servers do not vote, so deaths would turn the servers that have reported into a quorum.
   return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
-         !IsInMaintenance(server);
+         !IsInMaintenance(server) && context_.master.GetRestoreEvidence().has_quorum_reported;
 }
 
 bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
@@ -403,7 +401,7 @@ void ServerMonitor::UpdateRepairHold() {
 void ServerMonitor::UpdateUnreliableDrain() {
   const absl::btree_set<ServerIndex>& unreliable = context_.liveness.GetUnreliableServers();
   can_drain_unreliable_servers_ = false;
-  if (unreliable.empty() || context_.IsFrozen()) return;
+  if (unreliable.empty() || !context_.AllowsChanges()) return;
   absl::btree_set<RackIndex> other_racks;
   const DiskCatalog& catalog = context_.GetCatalog();
   for (DiskIndex disk = 0; disk < catalog.GetDiskCount() && other_racks.size() < kReplicaCount;

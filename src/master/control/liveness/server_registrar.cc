@@ -149,19 +149,16 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   if (IsBootRemoved(context_.GetServers(), name, registration.boot_id())) {
     RecordRefusal(boot, /*is_clone=*/false,
                   "remove-server has removed it; stop it, or restart it to add it again");
-    if (context_.IsFrozen() || registration.disks().empty()) co_return absl::OkStatus();
-    // Masters that have lost the removal count this server, so its stamp must reveal that loss.
-    co_return co_await context_.SendStampToAddress(registration.address(),
-                                                   registration.disks(0).disk_id());
+    co_return absl::OkStatus();
   }
   // Once registered and stamped, a new server would confirm a history that may be rolled back.
-  if (!context_.is_history_confirmed && !context_.IsFrozen() &&
-      context_.GetServers().GetServerCount() > 0 &&
-      !CanConfirmHistory(registration, context_.GetState())) {
+  if (context_.GetRestoreState() == RestoreState::kUnconfirmed &&
+      !CanConfirmHistory(registration, context_.GetState()) && HasUsedServer(context_.GetState())) {
     // RecordRefusal() would delay the registration by kRefusalInterval after the confirmation.
     if (!std::exchange(examinations_[boot].is_deferral_logged, true)) {
       spdlog::warn(
-          "chunkserver registration deferred until a known chunkserver confirms the state of this "
+          "chunkserver registration deferred until the known chunkservers confirm the state of "
+          "this "
           "master; if all earlier disks are lost, run `accept-restore`: server={}",
           name);
     }

@@ -51,7 +51,7 @@ bool Rebalancer::HasMoreUrgentWork() const {
   const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
   proto::ClusterStatus::Chunks counts;
   tracker_.FillCounts(counts);
-  return context_.IsFrozen() ||
+  return !context_.AllowsChanges() ||
          GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate()) == 0 ||
          counts.surplus() > tracker_.GetMoves().size() ||
          queue_.GetByteCount(RepairPriority::kRepair) > 0 ||

@@ -62,7 +62,7 @@ Task<> RepairDispatcher::Run() {
     // A last replica would otherwise start at the rate of the first cancelled copy.
     if (!co_await context_.Sleep(preemption_end_time_ - context_.GetTime())) break;
     is_pass_requested_ = false;
-    if (!context_.IsFrozen() && co_await WaitForRelatedLosses()) co_await RunPass();
+    if (context_.AllowsChanges() && co_await WaitForRelatedLosses()) co_await RunPass();
     if (!is_pass_requested_) co_await change_.Wait(context_.GetTime() + kIdlePassInterval);
   }
 }
@@ -85,7 +85,7 @@ Task<bool> RepairDispatcher::WaitForRelatedLosses() {
          context_.GetTime() < deadline) {
     if (!co_await context_.Sleep(kLossPollInterval)) co_return false;
   }
-  co_return !context_.IsFrozen();
+  co_return context_.AllowsChanges();
 }
 
 Task<> RepairDispatcher::RunPass() {

@@ -1,0 +1,261 @@
+#include "master/control/liveness/history_confirmer.h"
+
+#include <algorithm>
+
+#include <absl/time/time.h>
+#include <spdlog/spdlog.h>
+
+#include "master/control/leader_term.h"
+#include "master/restore/server_quorum.h"
+#include "paxos/protocol.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+
+// Shorter than the timeout of a client's first attempt.
+constexpr Duration kAcceptanceTimeout = 1s;
+
+// Covers the reply to a heartbeat in the largest cluster, the sync and the next heartbeat.
+constexpr Duration kStampTimeout = 5s;
+
+uint64_t GetStampRestoreEpoch(const proto::Heartbeat& heartbeat) {
+  return paxos::GetRestoreEpoch({.round = heartbeat.highest_stamp().ballot_round()});
+}
+
+// Repeats `check` while it returns Unavailable, for at most `timeout`.
+Task<absl::Status> WaitUntilAvailable(LeaderContext& context, Duration timeout,
+                                      std::function<absl::Status()> check) {
+  const TimePoint deadline = context.GetTime() + timeout;
+  do {
+    const absl::Status status = check();
+    if (!absl::IsUnavailable(status) || context.GetTime() >= deadline) co_return status;
+  } while (co_await context.Sleep(kPollInterval));
+  co_return context.CheckActive();
+}
+
+absl::Status MakeQuorumError(const std::string& message) {
+  return WithReason(absl::UnavailableError(message), ErrorReason::kTooFewRacks);
+}
+
+}  // namespace
+
+void HistoryConfirmer::UpdateEvidence(LeaderTerm* term) {
+  // A confirmed leader that hears a conflicting stamp freezes the cluster.
+  if (!AllowsChanges(master_.GetRestoreState())) UpdateConfirmation(term);
+  if (term == nullptr) return;
+  const RestoreState state = master_.GetRestoreState();
+  // An earlier stamp would make a formatted server a witness of a state that may be rolled back.
+  const bool sends_stamp =
+      term->CheckReady().ok() && (AllowsChanges(state) || state == RestoreState::kReported);
+  liveness_.GetReceiver().SetStamp(sends_stamp ? std::optional(term->GetContext().CreateStamp())
+                                               : std::nullopt);
+}
+
+void HistoryConfirmer::EndTerm() {
+  master_.GetRestoreEvidence().is_rollback_suspected = false;
+  liveness_.GetReceiver().SetStamp(std::nullopt);
+  liveness_.GetReceiver().ClearStampRecipients();
+}
+
+void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
+  RestoreEvidence& evidence = master_.GetRestoreEvidence();
+  const Reports reports = ListReports();
+  const proto::Heartbeat* newer_server = FindServerOfNewerGroup(reports);
+  if (newer_server != nullptr && !evidence.is_superseded) {
+    spdlog::error("these masters were superseded by a restore: chunkserver={}",
+                  newer_server->name());
+  }
+  evidence.is_superseded = newer_server != nullptr;
+
+  // A confirmed peer has not restarted since its quorum, which keeps the restart of one master from
+  // stopping a cluster that has lost many chunkservers. The live ones still report first.
+  const bool has_confirmed_peer = liveness_.HasConfirmedPeer();
+  evidence.has_quorum_reported =
+      evidence.confirmed_history_version == master_.GetHistoryVersion() ||
+      HasQuorumReported(reports) || (has_confirmed_peer && liveness_.HasHeardLiveServers());
+  evidence.has_witness =
+      accepted_history_version_ == master_.GetHistoryVersion() || HasWitness(reports);
+
+  if (term != nullptr) {
+    if (!term->CheckReady().ok()) return;
+    // ServerMonitor checks only the servers that are still heard, and only at its next refresh.
+    for (const Report& report : reports) term->GetRollbackDetector().CheckStamp(*report.heartbeat);
+  }
+  if (master_.GetRestoreState() != RestoreState::kReported) return;
+  // A server of release 0.3.0 stores the epoch only with the first request that follows.
+  const auto has_stored_epoch = [&](const proto::Heartbeat& heartbeat) {
+    return !heartbeat.has_stored_stamp() ||
+           heartbeat.stored_stamp().epoch() == master_.GetClusterState().GetEpoch();
+  };
+  if (has_confirmed_peer || (term != nullptr && IsQuorum(reports, has_stored_epoch))) {
+    evidence.confirmed_history_version = master_.GetHistoryVersion();
+  }
+}
+
+HistoryConfirmer::Reports HistoryConfirmer::ListReports() const {
+  const ClusterState& state = master_.GetClusterState();
+  Reports reports;
+  const auto add_report = [&](ServerIndex index,
+                              std::shared_ptr<const proto::Heartbeat> heartbeat) {
+    const uint64_t history_id = heartbeat->highest_stamp().history_id();
+    if (history_id != 0 && history_id != state.GetHistoryId()) return;
+    reports.push_back({index, std::move(heartbeat)});
+  };
+  for (const auto& heartbeat : liveness_.GetUnregisteredHeartbeats()) {
+    if (const auto index = FindKnownServer(state.GetServers(), *heartbeat)) {
+      add_report(*index, heartbeat);
+    }
+  }
+  for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
+    if (auto heartbeat = liveness_.GetHeartbeat(index)) add_report(index, std::move(heartbeat));
+  }
+  return reports;
+}
+
+bool HistoryConfirmer::IsQuorum(const Reports& reports,
+                                absl::FunctionRef<bool(const proto::Heartbeat&)> is_member) const {
+  const ServerTable& servers = master_.GetClusterState().GetServers();
+  std::vector<bool> members(servers.GetServerCount());
+  for (const Report& report : reports) {
+    if (is_member(*report.heartbeat)) members[report.server_index] = true;
+  }
+  return IsServerQuorum(servers, [&](ServerIndex index) -> bool { return members[index]; });
+}
+
+bool HistoryConfirmer::HasQuorumReported(const Reports& reports) const {
+  const ClusterState& state = master_.GetClusterState();
+  // A server that has lost its stamp counts, because waiting cannot recover the stamp.
+  return state.GetServers().GetRackCount() >= kReplicaCount &&
+         IsQuorum(reports, [](const proto::Heartbeat& /*heartbeat*/) { return true; });
+}
+
+bool HistoryConfirmer::HasWitness(const Reports& reports) const {
+  return std::ranges::any_of(reports, [&](const Report& report) {
+    return CanConfirmHistory(*report.heartbeat, master_.GetClusterState());
+  });
+}
+
+const proto::Heartbeat* HistoryConfirmer::FindServerOfNewerGroup(const Reports& reports) const {
+  const ClusterState& state = master_.GetClusterState();
+  const uint64_t restore_epoch = master_.GetLog().GetRestoreEpoch();
+  uint64_t min_restore_epoch = restore_epoch + (state.GetRestoreEpoch() == restore_epoch ? 1 : 0);
+  const proto::Heartbeat* result = nullptr;
+  for (const auto& [server_index, heartbeat] : reports) {
+    if (heartbeat->highest_stamp().epoch() > state.GetEpoch() &&
+        GetStampRestoreEpoch(*heartbeat) >= min_restore_epoch) {
+      min_restore_epoch = GetStampRestoreEpoch(*heartbeat) + 1;
+      result = heartbeat.get();
+    }
+  }
+  return result;
+}
+
+absl::Status HistoryConfirmer::CheckNotSuperseded(const Reports& reports) const {
+  const proto::Heartbeat* heartbeat = FindServerOfNewerGroup(reports);
+  if (heartbeat == nullptr) return absl::OkStatus();
+  if (master_.GetClusterState().GetRestoreEpoch() == master_.GetLog().GetRestoreEpoch()) {
+    return absl::FailedPreconditionError(
+        "these masters were superseded by a restore; stop them, or, if the newer group is lost, "
+        "run `master-state recover` on one of them: chunkserver=" +
+        heartbeat->name());
+  }
+  // Masters and clients take the greater restore epoch for the newer group, so an acceptance must
+  // not give up a group with a greater or equal one.
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "a restore with the same or a later time has been accepted; stop these masters, or, if the "
+      "masters of that restore are given up, repeat this one with --min-restore-epoch %d: "
+      "chunkserver=%s",
+      GetStampRestoreEpoch(*heartbeat) + 1, heartbeat->name()));
+}
+
+absl::Status HistoryConfirmer::CheckNoLaterBackup(const Reports& reports) const {
+  const int64_t known_unix_ms = master_.GetClusterState().GetBackupHolds().GetLastBackupUnixMs();
+  for (const auto& [server_index, heartbeat] : reports) {
+    const int64_t backup_unix_ms = heartbeat->highest_stamp().backup_unix_ms();
+    // An earlier acceptance has already decided about the backups of earlier epochs.
+    if (backup_unix_ms <= known_unix_ms ||
+        heartbeat->highest_stamp().epoch() < master_.GetClusterState().GetEpoch()) {
+      continue;
+    }
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the state of the masters is older than their last backup; restore that backup, or give it "
+        "up with --discard-later-backup: backup_time=%s chunkserver=%s",
+        absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(backup_unix_ms),
+                         absl::UTCTimeZone()),
+        heartbeat->name()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status HistoryConfirmer::CheckAcceptable(
+    LeaderTerm& term, const proto::AdministrationRequest::AcceptRestore& request) const {
+  const Reports reports = ListReports();
+  RETURN_IF_ERROR(CheckNotSuperseded(reports));
+  RETURN_IF_ERROR(term.GetRollbackDetector().CheckNoOtherHistory());
+  for (const Report& report : reports) term.GetRollbackDetector().CheckStamp(*report.heartbeat);
+  const RestoreState state = master_.GetRestoreState();
+  if (state == RestoreState::kFreezing || state == RestoreState::kSuperseded) {
+    return CheckAdmitsCommands(state);
+  }
+  if (AllowsChanges(state)) return absl::OkStatus();
+  if (!master_.GetClusterState().GetFreezeReason().empty()) {
+    if (!request.discards_later_backup()) RETURN_IF_ERROR(CheckNoLaterBackup(reports));
+    // ExpiryManager ends the sessions of a frozen cluster. The lost history may have published
+    // their staging files, so these must be released before StartEpoch, which cancels pending
+    // deletions.
+    if (master_.HasClientState()) {
+      return MakeOverloadedError("the restored sessions have not ended yet", kPollInterval);
+    }
+  }
+  if (request.skips_quorum() || HasQuorumReported(reports)) return absl::OkStatus();
+  return MakeQuorumError(
+      "too few chunkservers have reported their epoch; start the chunkservers, or, if they are "
+      "lost, pass --without-quorum");
+}
+
+Task<absl::Status> HistoryConfirmer::AcceptRestore(
+    LeaderTerm& term, proto::AdministrationRequest::AcceptRestore request) {
+  LeaderContext& context = term.GetContext();
+  const auto check_acceptable = [&] { return CheckAcceptable(term, request); };
+  CO_RETURN_IF_ERROR(co_await WaitUntilAvailable(context, kAcceptanceTimeout, check_acceptable));
+  if (!master_.GetClusterState().GetFreezeReason().empty()) {
+    CO_RETURN_IF_ERROR(co_await term.GetRollbackDetector().StartEpoch());
+  }
+  if (IsAwaitingServerQuorum(master_.GetRestoreState())) {
+    accepted_history_version_ = master_.GetHistoryVersion();
+    if (request.skips_quorum()) {
+      master_.GetRestoreEvidence().has_quorum_reported = true;
+      master_.GetRestoreEvidence().confirmed_history_version = accepted_history_version_;
+    }
+  }
+  const auto check_confirmed = [&] {
+    if (context.AllowsChanges()) return absl::OkStatus();
+    return MakeQuorumError(
+        "too few chunkservers have stored the new epoch; start the chunkservers, or, if they are "
+        "lost, pass --without-quorum");
+  };
+  co_return co_await WaitUntilAvailable(context, kAcceptanceTimeout, check_confirmed);
+}
+
+Task<absl::Status> HistoryConfirmer::WaitForBackupStamp(LeaderTerm& term) {
+  const uint32_t epoch = master_.GetClusterState().GetEpoch();
+  const int64_t backup_unix_ms = master_.GetClusterState().GetBackupHolds().GetLastBackupUnixMs();
+  // A server of release 0.3.0 cannot report it, and must not prevent backups during an upgrade.
+  const auto has_stored_backup = [&](const proto::Heartbeat& heartbeat) {
+    return !heartbeat.has_stored_stamp() ||
+           (heartbeat.stored_stamp().epoch() == epoch &&
+            heartbeat.stored_stamp().backup_unix_ms() >= backup_unix_ms);
+  };
+  const auto check_stored = [&] {
+    if (master_.GetRestoreState() == RestoreState::kFrozen ||
+        IsQuorum(ListReports(), has_stored_backup)) {
+      return absl::OkStatus();
+    }
+    return MakeQuorumError("too few chunkservers have stored the time of the backup");
+  };
+  co_return co_await WaitUntilAvailable(term.GetContext(), kStampTimeout, check_stored);
+}
+
+}  // namespace rackfs

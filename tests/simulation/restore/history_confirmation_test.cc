@@ -1,0 +1,237 @@
+// A server quorum confirms the state of masters that have started or have been restored.
+
+#include <gmock/gmock.h>
+
+#include "master/control/cluster_controller.h"
+#include "simulation/restore/restore_fixture.h"
+
+namespace rackfs {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kFailoverBound = 15s;
+
+class HistoryConfirmationTest : public RestoreTest {
+ protected:
+  absl::Status CreateDirectory(const std::string& path) {
+    return GetStatus(client_.RunTask(client_.core->CreateDirectory(path)));
+  }
+
+  void ExpectChangeWithinFailoverBound(const std::string& path) {
+    const TimePoint start_time = GetWorld().GetTime();
+    EXPECT_OK(CreateDirectory(path));
+    EXPECT_LT(GetWorld().GetTime() - start_time, kFailoverBound);
+    RecordProperty("seconds", absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
+  }
+
+  // Uses a new client, because the old one may know a later state.
+  void ExpectMastersAreUnconfirmed() {
+    client_ = cluster_->StartClient("new-client");
+    EXPECT_THAT(CreateDirectory("/lost").ToString(), HasSubstr("too few chunkservers"));
+    EXPECT_TRUE(FetchStatus().is_awaiting_server_quorum());
+  }
+
+  Nodes SelectRack(size_t rack) { return SelectNodes(absl::StrFormat("chunkserver%d-", rack)); }
+
+  Nodes SelectServersOutsideRack(size_t rack) {
+    Nodes servers = SelectNodes();
+    for (ServerNode* server : SelectRack(rack)) std::erase(servers, server);
+    return servers;
+  }
+
+  void SaveMasterDisks() {
+    for (const ServerNode* master : SelectNodes("master")) {
+      images_.push_back(master->disks.front()->SaveImage());
+    }
+  }
+
+  // Stops all nodes, and starts `servers` and the masters with their saved disks.
+  void RollBackMasters(const Nodes& servers) {
+    CutPower(SelectNodes(""));
+    const Nodes masters = SelectNodes("master");
+    for (size_t index = 0; index < masters.size(); ++index) {
+      masters[index]->disks.front()->RestoreImage(images_[index]);
+    }
+    StartNodes(servers);
+    StartNodes(masters);
+    GetWorld().RunFor(5s);
+  }
+
+  absl::Status AcceptWithoutOptions() {
+    return Administer([](auto& request) { request.mutable_accept_restore(); });
+  }
+
+  std::vector<SimulatedDisk::Image> images_;
+};
+
+TEST_F(HistoryConfirmationTest, AnyOneRackRevealsTheRollbackOfARename) {
+  StartCluster(1);
+  GetWorld().RunFor(1min);
+  SaveMasterDisks();
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/renamed")));
+  GetWorld().RunFor(2s);
+
+  for (size_t rack = 0; rack < options_.rack_count; ++rack) {
+    RollBackMasters(SelectRack(rack));
+    EXPECT_NE(FetchStatus().freeze_reason(), "") << "rack=" << rack;
+  }
+}
+
+TEST_F(HistoryConfirmationTest, ServerThatMissedItsRemovalConfirmsNothingAfterTheDeadTimeout) {
+  StartCluster(1);
+  ServerNode* server = SelectNodes().back();
+  ASSERT_OK(Drain(server->GetName()));
+  GetWorld().RunFor(30s);
+  CutPower({server});
+  SaveMasterDisks();
+  ASSERT_OK(Administer(
+      [&](auto& request) { request.mutable_remove_server()->set_name(server->GetName()); }));
+  ASSERT_OK(WriteFile("/acknowledged"));
+  GetWorld().RunFor(5s);
+
+  RollBackMasters({server});
+  GetWorld().RunFor(2 * options_.master.control.dead_timeout);
+
+  ExpectMastersAreUnconfirmed();
+  StartNodes(SelectNodes());
+  WaitUntilFrozen();
+}
+
+TEST_F(HistoryConfirmationTest, RollbackToBeforeTheFirstRegistrationIsDetected) {
+  cluster_.emplace(1, options_);
+  log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
+  client_ = cluster_->StartClient("client");
+  CutPower(SelectNodes());
+  GetWorld().RunFor(5s);
+  SaveMasterDisks();
+  StartNodes(SelectNodes());
+  ASSERT_OK(WriteText("/acknowledged", "text"));
+
+  RollBackMasters({});
+
+  ExpectMastersAreUnconfirmed();
+  StartNodes(SelectNodes());
+  WaitUntilFrozen();
+}
+
+TEST_F(HistoryConfirmationTest, EmptyGroupDoesNotServeAsANewCluster) {
+  StartCluster(1);
+  CutPower(SelectNodes(""));
+  for (const ServerNode* master : SelectNodes("master")) master->disks.front()->Wipe();
+
+  StartNodes(SelectNodes("master"));
+
+  ExpectMastersAreUnconfirmed();
+  StartNodes(SelectNodes());
+  EXPECT_FALSE(CreateDirectory("/lost").ok());
+  EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("server_history_id"));
+}
+
+TEST_F(HistoryConfirmationTest, SupersededMastersServeNothingBesideARackThatMissedTheRecovery) {
+  StartCluster(1);
+  CutPower(SelectRack(0));
+  SaveMasterDisks();
+  RecoverFrom(*SelectNodes("master").front());
+  ASSERT_OK(AcceptRestore());
+
+  RollBackMasters(SelectRack(0));
+
+  ExpectMastersAreUnconfirmed();
+  StartNodes(SelectNodes());
+  EXPECT_THAT(CreateDirectory("/lost").ToString(), HasSubstr("superseded"));
+}
+
+TEST_F(HistoryConfirmationTest, ClusterReturnsAfterAPowerCutWithoutARackAndAnotherServer) {
+  StartCluster(1);
+  Nodes servers = SelectServersOutsideRack(0);
+  servers.pop_back();
+  Nodes masters = SelectNodes("master");
+  masters.erase(masters.begin());
+  CutPower(SelectNodes(""));
+
+  StartNodes(servers);
+  StartNodes(masters);
+
+  ExpectChangeWithinFailoverBound("/directory");
+  EXPECT_OK(WriteText("/new", "text"));
+}
+
+TEST_F(HistoryConfirmationTest, RestartsOfEveryLeaderNeedNoServerQuorum) {
+  options_.master.control.dead_timeout = 1h;
+  StartCluster(1);
+  CutPower(SelectServersOutsideRack(0));
+  for (ServerNode* master : SelectNodes("master")) {
+    CutPower({master});
+    StartNodes({master});
+    GetWorld().RunFor(10s);
+  }
+
+  CutPower({cluster_->FindLeader()});
+
+  ExpectChangeWithinFailoverBound("/directory");
+}
+
+TEST_F(HistoryConfirmationTest, OperatorConfirmsRestartedMastersWithoutAQuorum) {
+  StartCluster(1);
+  CutPower(SelectNodes(""));
+  StartNodes(SelectRack(0));
+  StartNodes(SelectNodes("master"));
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--without-quorum"));
+
+  ASSERT_OK(AcceptWithoutQuorum());
+
+  EXPECT_OK(CreateDirectory("/directory"));
+  GetWorld().RunFor(1s);
+  CutPower({cluster_->FindLeader()});
+  ExpectChangeWithinFailoverBound("/after-failover");
+}
+
+TEST_F(HistoryConfirmationTest, AcceptanceOfARestoreNeedsAQuorumOrTheOption) {
+  StartCluster(1);
+  CreateBackup();
+  CutPower(SelectServersOutsideRack(0));
+  RestoreBackup();
+  GetWorld().RunFor(2 * options_.master.control.dead_timeout);
+
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--without-quorum"));
+  EXPECT_NE(FetchStatus().freeze_reason(), "");
+
+  ASSERT_OK(AcceptWithoutQuorum());
+  EXPECT_OK(CreateDirectory("/directory"));
+}
+
+TEST_F(HistoryConfirmationTest, AcceptedMastersChangeNothingUntilAQuorumHasStoredTheEpoch) {
+  options_.master.control.dead_timeout = 1h;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  CutPower(SelectServersOutsideRack(0));
+
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("stored the new epoch"));
+  ExpectMastersAreUnconfirmed();
+
+  StartNodes(SelectNodes());
+  EXPECT_OK(CreateDirectory("/directory"));
+  EXPECT_EQ(cluster_->FindLeader()->master->GetController()->GetRestoreState(),
+            RestoreState::kRestored);
+}
+
+TEST_F(HistoryConfirmationTest, StateBeforeTheLastBackupIsAcceptedOnlyWithTheOption) {
+  StartCluster(1);
+  CreateBackup("older");
+  ASSERT_OK(WriteText("/later", "text"));
+  CreateBackup("later");
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+
+  RestoreBackup("older");
+  EXPECT_THAT(AcceptWithoutOptions().message(), HasSubstr("--discard-later-backup"));
+
+  RestoreBackup("later");
+  ASSERT_OK(AcceptWithoutOptions());
+  EXPECT_EQ(ReadText("/later"), "text");
+}
+
+}  // namespace
+}  // namespace rackfs
