@@ -104,6 +104,10 @@ MetadataState::MetadataState() : tables_(std::make_unique<Tables>()) {
 
 MetadataState::~MetadataState() = default;
 
+void MetadataState::RecordProposer(LogIndex log_index, uint64_t boot_id) {
+  tables_->cluster.RecordProposer(log_index, boot_id);
+}
+
 std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   // Holds the messages of a typical command, which then need no heap allocation.
   alignas(std::max_align_t) std::array<char, 4096> arena_block;
@@ -122,15 +126,10 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
     tables.unreplicated_directory_changes.SetEvictedVersion(log_index);
   }
   const std::optional<metadata::InodeSlot> parent = FindUnprunedParent(tables, parsed, command);
-  const uint32_t previous_epoch = tables.cluster.GetEpoch();
   std::string result =
       parsed.has_client()
           ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)
           : EncodeResult(ApplyMasterCommand(tables, parsed, time_unix_ms), log_index);
-  if (tables.cluster.GetEpoch() != previous_epoch) {
-    applied_epoch_ = tables.cluster.GetEpoch();
-    applied_acceptance_unix_ms_ = time_unix_ms;
-  }
   if (parent) tables.emptied_directories.AddDirectory(*parent);
   // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
   if (metadata::GetGarbageCount(tables) > garbage_count) {

@@ -45,6 +45,7 @@ class MetadataState : public StateMachine {
   // Returns the serialized result that proto/command.proto specifies. Ends the process if the
   // version of `command` exceeds kCommandFormatVersion.
   std::string Apply(LogIndex log_index, std::string_view command) override;
+  void RecordProposer(LogIndex log_index, uint64_t boot_id) override;
   std::unique_ptr<SnapshotReader> CreateSnapshotReader() override;
   std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() override;
 
@@ -92,12 +93,6 @@ class MetadataState : public StateMachine {
 
   // Installing a snapshot invalidates the reference.
   const ClusterState& GetClusterState() const;
-
-  // Returns the time of the StartEpoch command of the current epoch at every feature level, or zero
-  // if this master has not applied that command since its start.
-  int64_t GetAppliedAcceptanceUnixMs() const {
-    return applied_epoch_ == GetClusterState().GetEpoch() ? applied_acceptance_unix_ms_ : 0;
-  }
 
   // `observer` may be null. It stays registered when a snapshot is installed.
   void SetClusterObserver(ClusterObserver* observer);
@@ -172,9 +167,6 @@ class MetadataState : public StateMachine {
  private:
   std::unique_ptr<metadata::Tables> tables_;
   ClusterObserver* cluster_observer_ = nullptr;
-  // Of the last applied StartEpoch. Not replicated, and kept when a snapshot is installed.
-  uint32_t applied_epoch_ = 0;
-  int64_t applied_acceptance_unix_ms_ = 0;
 };
 
 }  // namespace rackfs

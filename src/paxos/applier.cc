@@ -92,7 +92,9 @@ Task<> Applier::RunApplyLoop() {
 }
 
 void Applier::ApplyNextEntry() {
-  const LogEntry& entry = driver_.GetCore().GetAcceptor().GetLog().GetEntry(++applied_index_);
+  const MemoryLog& log = driver_.GetCore().GetAcceptor().GetLog();
+  const LogEntry& entry = log.GetEntry(++applied_index_);
+  state_machine_.RecordProposer(applied_index_, log.GetPosition(applied_index_).ballot.boot_id);
   if (entry.is_control) {
     wire::ControlEntry control;
     RACKFS_CHECK(control.ParseFromString(entry.bytes));

@@ -51,6 +51,10 @@ class StateMachine {
   // `log_index`. Indexes increase, and skip the entries that Paxos uses internally.
   virtual std::string Apply(LogIndex log_index, std::string_view command) = 0;
 
+  // Precedes the application of every entry, including the internal ones. `boot_id` is that of the
+  // ballot under which the entry was appended, and is equal on every master.
+  virtual void RecordProposer(LogIndex /*log_index*/, uint64_t /*boot_id*/) {}
+
   // Captures the current state without copying it, so that service does not pause.
   virtual std::unique_ptr<SnapshotReader> CreateSnapshotReader() = 0;
   virtual std::unique_ptr<SnapshotLoader> CreateSnapshotLoader() = 0;

@@ -65,6 +65,9 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return absl::OkStatus();
     case proto::ClusterCommand::kFreezeCluster:
       if (HasFeatureLevel(kFeatureLevel3) && freeze_reason_.empty()) freeze_log_index_ = log_index_;
+      if (HasFeatureLevel(kFeatureLevel4)) {
+        backup_before_freeze_unix_ms_ = GetBackupBeforeFreezeUnixMs();
+      }
       freeze_reason_ = command.freeze_cluster().reason();
       return absl::OkStatus();
     case proto::ClusterCommand::kStartEpoch:
@@ -282,6 +285,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   repair_targets_.clear();
   CancelRestoredDeletions();
   freeze_log_index_ = 0;
+  backup_before_freeze_unix_ms_.reset();
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     DiskRecord disk = servers_.GetDisk(index);
     disk.is_reconciled = false;

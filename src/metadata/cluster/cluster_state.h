@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -16,6 +17,7 @@
 #include "metadata/cluster/backup_holds.h"
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/deletion_ledger.h"
+#include "metadata/cluster/proposer_history.h"
 #include "metadata/cluster/server_table.h"
 #include "metadata/cluster/stripe_table.h"
 #include "paxos/state_machine.h"
@@ -61,6 +63,12 @@ class ClusterState {
   // Bracket every command of the log, including those of clients.
   void BeginCommand(LogIndex log_index, int64_t time_unix_ms, uint64_t time_uncertainty_ms = 0);
   void EndCommand();
+
+  // Precedes every entry of the log. The history is empty below feature level 4.
+  void RecordProposer(LogIndex log_index, uint64_t boot_id) {
+    if (HasFeatureLevel(kFeatureLevel4)) proposers_.RecordEntry(log_index, boot_id);
+  }
+  const ProposerHistory& GetProposers() const { return proposers_; }
 
   // The latest time at which the current command may have been proposed. A lifetime that starts at
   // this time is not shortened by a wrong clock.
@@ -150,6 +158,10 @@ class ClusterState {
 
   // Empty unless the cluster is frozen.
   const std::string& GetFreezeReason() const { return freeze_reason_; }
+  // Like BackupHolds::GetLastBackupUnixMs(). From level 4, it ignores backups of the frozen state.
+  int64_t GetBackupBeforeFreezeUnixMs() const {
+    return backup_before_freeze_unix_ms_.value_or(backup_holds_.GetLastBackupUnixMs());
+  }
   // Returns Unavailable while the cluster is frozen.
   absl::Status CheckNotFrozen() const;
   const proto::BackgroundPolicy& GetBackgroundPolicy() const { return background_policy_; }
@@ -251,6 +263,8 @@ class ClusterState {
   std::string freeze_reason_;
   // Zero unless the cluster was frozen at feature level 3.
   LogIndex freeze_log_index_ = 0;
+  std::optional<int64_t> backup_before_freeze_unix_ms_;
+  ProposerHistory proposers_;
   proto::BackgroundPolicy background_policy_;
   ServerTable servers_;
   ChunkTable chunks_;

@@ -179,6 +179,10 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
                                  : record.header().backup_progress().finished_log_index();
     freeze_reason_ = record.header().freeze_reason();
     freeze_log_index_ = record.header().freeze_log_index();
+    if (record.header().has_backup_before_freeze_unix_ms()) {
+      backup_before_freeze_unix_ms_ = record.header().backup_before_freeze_unix_ms();
+    }
+    proposers_.DecodeProposers(record.header());
     background_policy_ = record.header().background_policy();
     backup_holds_.SetProgress(record.header().backup_progress());
     feature_level_ = std::max(kFeatureLevel1, record.header().feature_level());

@@ -148,6 +148,10 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   if (epoch_start_unix_ms_ != 0) header.set_epoch_start_log_index(epoch_start_log_index_);
   header.set_freeze_reason(freeze_reason_);
   header.set_freeze_log_index(freeze_log_index_);
+  if (backup_before_freeze_unix_ms_) {
+    header.set_backup_before_freeze_unix_ms(*backup_before_freeze_unix_ms_);
+  }
+  proposers_.EncodeProposers(header);
   *header.mutable_background_policy() = background_policy_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
   if (feature_level_ > kFeatureLevel1) header.set_feature_level(feature_level_);

@@ -171,7 +171,7 @@ absl::Status HistoryConfirmer::CheckNotSuperseded(const Reports& reports) const 
 }
 
 absl::Status HistoryConfirmer::CheckNoLaterBackup(const Reports& reports) const {
-  const int64_t known_unix_ms = master_.GetClusterState().GetBackupHolds().GetLastBackupUnixMs();
+  const int64_t known_unix_ms = master_.GetClusterState().GetBackupBeforeFreezeUnixMs();
   for (const auto& [server_index, heartbeat] : reports) {
     const int64_t backup_unix_ms = heartbeat->highest_stamp().backup_unix_ms();
     // An earlier acceptance has already decided about the backups of earlier epochs.

@@ -138,10 +138,13 @@ void RollbackDetector::SetRollbackSuspected(bool is_suspected) {
 
 std::string RollbackDetector::FindConflict(const proto::LeaderStamp& stamp) const {
   const ReplicatedLog& log = context_.master.GetLog();
-  const std::optional<Ballot> ballot = log.FindAppliedBallot(stamp.applied_log_index());
+  const LogIndex log_index = stamp.applied_log_index();
+  std::optional<uint64_t> boot_id = context_.GetState().GetProposers().FindBootId(log_index);
+  // Below feature level 4, only the log has it.
+  if (const std::optional<Ballot> ballot = log.FindAppliedBallot(log_index))
+    boot_id = ballot->boot_id;
   return FindStampConflict(stamp, context_.GetState(), context_.GetLeadership(),
-                           log.GetAppliedIndex(),
-                           ballot ? std::optional(ballot->boot_id) : std::nullopt);
+                           log.GetAppliedIndex(), boot_id);
 }
 
 Task<> RollbackDetector::ConfirmRollback(std::string server_name, proto::LeaderStamp stamp) {

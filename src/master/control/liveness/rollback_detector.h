@@ -39,13 +39,15 @@ std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Rep
 // True if `state` shows that some disk has been reconciled or has received a chunk.
 bool HasUsedServer(const ClusterState& state);
 
-// False if the sender of `report` is unknown, new or formatted or has lost its fence, and so cannot
-// reveal a rollback.
+// False if the sender of `report` is unknown, new or formatted, has lost its fence or has a stamp
+// that is too old to compare, and so cannot reveal a rollback.
 template <typename Report>
 bool CanConfirmHistory(const Report& report, const ClusterState& state) {
   const ServerTable& servers = state.GetServers();
   if (!FindKnownServer(servers, report)) return false;
-  if (report.highest_stamp().history_id() != 0) return true;
+  if (report.highest_stamp().history_id() != 0) {
+    return !state.GetProposers().IsEvicted(report.highest_stamp().applied_log_index());
+  }
   // Formatting erases the stamp and changes the disk id. A lost fence yields an empty stamp.
   const bool was_never_stamped = !report.has_highest_stamp() && FindServerByDisk(servers, report);
   // Leaders of releases before 0.3.0 can have used every disk without sending a stamp.
