@@ -32,10 +32,16 @@ void SetAdministrationAction(Command& command,
 void AddAcceptRestoreCommand(Command& root) {
   Command& command =
       root.AddCommand("accept-restore", "Unfreeze a cluster whose masters lost recent state");
-  const auto accept_restore = [](ClientConfig config) -> absl::Status {
+  const auto& skips_quorum = command.AddFlag(
+      "--without-quorum",
+      "Do not wait for most chunkservers; masters that were given up can then miss the restore");
+  const auto& discards_later_backup = command.AddFlag(
+      "--discard-later-backup", "Accept a state that is older than the last backup");
+  const auto accept_restore = [&](ClientConfig config) -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
     proto::AdministrationRequest request;
-    request.mutable_accept_restore();
+    request.mutable_accept_restore()->set_skips_quorum(skips_quorum);
+    request.mutable_accept_restore()->set_discards_later_backup(discards_later_backup);
     return AdministerCluster(*client, request).Get().status();
   };
   SetClientConfigAction(command, accept_restore, LoadClientOrMasterConfig);

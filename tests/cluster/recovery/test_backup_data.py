@@ -27,9 +27,11 @@ def seed_masters(cluster, backup_name):
                         "--config", masters[0].config_file)
 
 
-def restore_backup(cluster, backup_name):
-    seed_masters(cluster, backup_name)
-    start_restored_cluster(cluster)
+def restore_older_backup(cluster):
+    seed_masters(cluster, "older")
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore", "--discard-later-backup")
+    cluster.start_nodes()
 
 
 def kill_follower(cluster):
@@ -138,7 +140,7 @@ def test_dead_server_is_removable_after_a_restore_only_after_a_new_backup(cluste
     create_backup(cluster, "older")
     cluster.write_file("/file", CONTENT)
     create_backup(cluster, "later")
-    restore_backup(cluster, "older")
+    restore_older_backup(cluster)
     name = cluster.audit_disks()[0][0].name
     cluster.signal_nodes(name=name)
     wait_until(lambda: {"server": name, "disk_path": "", "state": "dead"}
@@ -153,7 +155,7 @@ def test_dead_server_is_removable_after_a_restore_only_after_a_new_backup(cluste
 def test_new_backup_frees_a_purged_chunk_that_grew_after_the_restored_state(cluster):
     cluster.start_nodes(*TOPOLOGY, settings=SETTINGS)
     back_up_a_growing_chunk(cluster)
-    restore_backup(cluster, "older")
+    restore_older_backup(cluster)
     cluster.wait_for_sealed_replicas("/first", 0)
     cluster.run_command("rm", "--purge", "/first")
     wait_until(lambda: get_chunk_counts(cluster)["total"] == 0)

@@ -53,7 +53,7 @@ def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
     assert cluster.get_report("status")["is_awaiting_server_quorum"]
 
 
-def test_later_backup_is_given_up_only_with_the_option(cluster):
+def restore_the_older_of_two_backups(cluster):
     cluster.start_nodes(*TOPOLOGY)
     create_backup(cluster, "older")
     cluster.write_file("/file", b"content")
@@ -61,8 +61,18 @@ def test_later_backup_is_given_up_only_with_the_option(cluster):
     seed_masters(cluster, "older")
     start_nodes_except(cluster)
 
-    assert "--discard-later-backup" in cluster.get_error("accept-restore")
+
+def test_backup_of_the_frozen_state_does_not_hide_a_later_backup(cluster):
+    restore_the_older_of_two_backups(cluster)
+
     create_backup(cluster, "frozen")
+
+    assert "--discard-later-backup" in cluster.get_error("accept-restore")
+
+
+def test_later_backup_is_given_up_only_with_the_option(cluster):
+    restore_the_older_of_two_backups(cluster)
+
     assert "--discard-later-backup" in cluster.get_error("accept-restore")
 
     cluster.run_command("accept-restore", "--discard-later-backup")
@@ -81,7 +91,8 @@ def test_restore_is_accepted_without_a_quorum_only_with_the_option(cluster):
     start_nodes_except(cluster, cluster.get_nodes(role="chunkserver")[1:])
     wait_until(lambda: cluster.get_report("status")["freeze_reason"])
 
-    assert "--without-quorum" in cluster.get_error("accept-restore", "--timeout=4s", exit_status=75)
+    assert b"--without-quorum" in cluster.try_command("accept-restore", "--timeout=4s").stderr
+    assert cluster.get_report("status")["freeze_reason"]
 
     cluster.run_command("accept-restore", "--without-quorum")
     cluster.run_command("mkdir", "/directory")

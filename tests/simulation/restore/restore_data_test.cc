@@ -220,8 +220,7 @@ TEST_F(RestoreDataTest, RaisingTheLevelKeepsTheReplicasOfTheLastGoodBackup) {
   EXPECT_EQ(ReadText("/log"), log_text_);
 }
 
-TEST_F(RestoreDataTest, RollbackAtLevel2KeepsTheReplicasOfTheLastGoodBackup) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
+TEST_F(RestoreDataTest, RollbackKeepsTheReplicasOfTheLastGoodBackup) {
   StartWithFailedBackup();
   RollBackMasters(SaveMasterImages());
   GetWorld().RunFor(30s);
@@ -417,7 +416,7 @@ TEST_F(RestoreDataTest, TwoRestoresWithOneEpochIssueDifferentKeys) {
   for (const char* prefix : {"chunkserver0-", "chunkserver1-"}) {
     RestoreBackup();
     StartNodes(SelectNodes(prefix));
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptWithoutQuorum());
     secrets.insert(client_.RunTask(client_.core->CreateTeam("team")).value().secret_key);
     CutPower(SelectNodes(prefix));
   }
@@ -431,7 +430,7 @@ TEST_F(RestoreDataTest, KeyAfterARestoreAtLevel2NeedsAMajorityOfTheChunkservers)
   CutPower(SelectNodes());
   RestoreBackup();
   StartNodes(SelectNodes("chunkserver0-"));
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptWithoutQuorum());
   EXPECT_THAT(client_.RunTask(client_.core->CreateTeam("team")).status().message(),
               HasSubstr("majority of the chunkservers"));
   // The administrator needs a key to remove the missing servers.

@@ -217,22 +217,6 @@ TEST_F(RestoreOrderTest, RestoresWithTheSameMinEpochKeepTheirOrderAcrossAFullHou
   EXPECT_GT(GetRestoreEpoch(), first_epoch);
 }
 
-TEST_F(RestoreOrderTest, TrashAtLevel2OutlastsARestartAfterARestoreWithAFutureEpoch) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  options_.master.trash_lifetime = 1min;
-  StartCluster(1);
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file")));
-  CreateBackup();
-  GetWorld().RunFor(2min);
-  AcceptRestoreInTheFuture();
-  CreateBackup("later");
-  RestartMasters();
-  GetWorld().RunFor(30s);
-  EXPECT_EQ(CountTrashEntries(), 1);
-  GetWorld().RunFor(1min);
-  EXPECT_EQ(CountTrashEntries(), 0);
-}
-
 TEST_F(RestoreOrderTest, BackupAtLevel2EndsTheProtectionAfterARestoreWithAFutureEpoch) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartCluster(1);

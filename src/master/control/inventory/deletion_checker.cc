@@ -19,7 +19,7 @@ bool DeletionChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
     // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     const ClusterState& state = context_.GetState();
     return state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
-           !context_.master.MayRestoreOtherBackup();
+           context_.GetRestoreState() == RestoreState::kServing;
   }
   if (IsChunkAtRisk(chunk_id)) return false;
 
@@ -69,7 +69,7 @@ Task<absl::Status> DeletionChecker::DropAbsentReplicas(DiskIndex disk,
 
 Task<absl::StatusOr<std::optional<ChunkId>>> DeletionChecker::FindReplicaOfOtherBackup(
     DiskIndex disk) {
-  if (!context_.master.MayRestoreOtherBackup()) co_return std::nullopt;
+  if (context_.GetRestoreState() == RestoreState::kServing) co_return std::nullopt;
   proto::ListReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(disk));
   request.set_limit(kPageSize);
