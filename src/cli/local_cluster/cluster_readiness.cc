@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "client/administration.h"
 #include "common/status.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
@@ -62,7 +63,8 @@ bool CanAcceptWrites(const std::vector<LocalNode>& nodes) {
       racks.insert(node.config.rack);
     }
   }
-  return racks.size() >= kReplicaCount && 2 * master_count > nodes.front().config.masters.size();
+  return kStandardRedundancy.HasEnoughRacks(racks.size()) &&
+         2 * master_count > nodes.front().config.masters.size();
 }
 
 absl::Status WaitForCluster(const ClusterDirectory& directory, const std::vector<LocalNode>& nodes,
@@ -72,7 +74,8 @@ absl::Status WaitForCluster(const ClusterDirectory& directory, const std::vector
   ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
   proto::GetClusterStatusRequest request;
   request.set_include_servers(true);
-  const size_t required_rack_count = CanAcceptWrites(nodes) ? kReplicaCount : 0;
+  const size_t required_rack_count =
+      CanAcceptWrites(nodes) ? kStandardRedundancy.GetCopyCount() : 0;
 
   TimePoint join_deadline = deadline;
   while (true) {

@@ -10,6 +10,7 @@
 #include "master/compaction/compaction_order.h"
 #include "master/control/placement/file_capacity.h"
 #include "master/control/placement/reserve_placement.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
@@ -25,7 +26,7 @@ constexpr uint64_t kSalvageSpaceDivisor = 100;
 constexpr Duration kPausePerSlice = 10ms;
 
 bool IsClusterFull(const DiskCatalog& catalog) {
-  return catalog.GetWritableRacks().size() < kReplicaCount;
+  return !kStandardRedundancy.HasEnoughRacks(catalog.GetWritableRacks().size());
 }
 
 // True unless all extents of sparse chunks can be copied before the first of those chunks is freed.
@@ -36,8 +37,9 @@ bool IsSpaceScarce(const LeaderContext& context) {
   for (const DiskIndex disk : catalog.GetWritableDisks()) {
     available_bytes += catalog.GetDisk(disk).available_bytes;
   }
-  return IsClusterFull(catalog) || std::cmp_less(available_bytes / kReplicaCount,
-                                                 context.GetChunks().CountUnreferencedBytes());
+  return IsClusterFull(catalog) ||
+         std::cmp_less(available_bytes / kStandardRedundancy.GetCopyCount(),
+                       context.GetChunks().CountUnreferencedBytes());
 }
 
 // Returns the size of the files that would fill the cluster.

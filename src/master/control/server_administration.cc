@@ -75,16 +75,17 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
                                  const absl::btree_set<DiskIndex>& disks,
                                  const std::string& target) {
   absl::btree_set<RackIndex> racks;
-  for (DiskIndex disk = 0; disk < servers.GetDiskCount() && racks.size() < kReplicaCount; ++disk) {
+  for (DiskIndex disk = 0;
+       disk < servers.GetDiskCount() && !kStandardRedundancy.HasEnoughRacks(racks.size()); ++disk) {
     if (servers.IsDiskAvailable(disk) && !servers.GetDisk(disk).is_draining &&
         !disks.contains(disk)) {
       racks.insert(servers.GetServerOfDisk(disk).rack_index);
     }
   }
-  if (racks.size() >= kReplicaCount) return absl::OkStatus();
+  if (kStandardRedundancy.HasEnoughRacks(racks.size())) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "the drain would leave too few racks: target=%s remaining_racks=%d required_racks=%d", target,
-      racks.size(), kReplicaCount));
+      racks.size(), kStandardRedundancy.GetCopyCount()));
 }
 
 // Adds to `response` the replicas of `disk` that the chunk table does not list, but that may be
@@ -131,7 +132,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     // The lost history may have moved replicas to this disk, which no listing has found since.
     proto::ClusterStatus::Chunks counts;
     tracker.FillCounts(counts);
-    if (counts.max_missing_racks() == kReplicaCount) {
+    if (counts.max_missing_racks() == kStandardRedundancy.GetCopyCount()) {
       add_replica([&] {
         return absl::StrFormat(
             "%s:%s is unavailable, and since a restore it may hold a chunk that has no other "

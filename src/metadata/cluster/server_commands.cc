@@ -4,6 +4,7 @@
 
 #include "common/status.h"
 #include "metadata/cluster/cluster_state.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
@@ -272,19 +273,18 @@ absl::StatusOr<ServerIndex> ClusterState::ResolveServer(const std::string& name)
 
 std::optional<std::array<DiskIndex, kReplicaCount>> ClusterState::ResolveSafeDisks(
     const google::protobuf::RepeatedField<uint64_t>& disk_ids) const {
-  if (disk_ids.size() != kReplicaCount) return std::nullopt;
+  if (disk_ids.size() != kStandardRedundancy.GetCopyCount()) return std::nullopt;
   std::array<DiskIndex, kReplicaCount> disks = {};
-  absl::InlinedVector<RackIndex, kReplicaCount> racks;
+  CopySpread spread;
   for (const DiskId disk_id : disk_ids) {
     const std::optional<DiskIndex> index = servers_.FindDisk(disk_id);
     if (!index || !servers_.IsDiskAvailable(*index)) return std::nullopt;
     const DiskRecord& disk = servers_.GetDisk(*index);
     const RackIndex rack = servers_.GetServer(disk.server_index).rack_index;
-    if (!disk.is_reconciled || disk.is_draining || std::ranges::count(racks, rack) != 0) {
+    if (!disk.is_reconciled || disk.is_draining || !spread.AddCopy({rack})) {
       return std::nullopt;
     }
-    disks[racks.size()] = *index;
-    racks.push_back(rack);
+    disks[spread.GetRackCount() - 1] = *index;
   }
   return disks;
 }

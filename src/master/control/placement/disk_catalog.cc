@@ -19,6 +19,12 @@ std::optional<uint64_t> GetUplinkReport(const DiskView& view) {
 
 }  // namespace
 
+CopySpread ComputeSpread(std::span<const DiskIndex> disks, std::span<const DiskView> views) {
+  CopySpread spread;
+  for (const DiskIndex disk : disks) spread.AddCopy(views[disk].GetDomain());
+  return spread;
+}
+
 void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
   if (index >= disks_.size()) {
     disks_.resize(index + 1, {.condition = DiskCondition::kDead, .is_reachable = false});
@@ -33,6 +39,12 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
   if (has_changed) IndexDisk(index, -1);
   stored_view = view;
   if (has_changed) IndexDisk(index, 1);
+}
+
+bool DiskCatalog::HasDestination(std::span<const DiskIndex> kept_disks) const {
+  const CopySpread spread = GetSpread(kept_disks);
+  return !std::ranges::all_of(writable_racks_,
+                              [&](RackIndex rack) { return spread.HasRack(rack); });
 }
 
 BandwidthSettings DiskCatalog::GetBandwidths(DiskIndex index) const {

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include <absl/container/btree_set.h>
 
 #include "common/settings.h"
 #include "metadata/cluster/chunk_table.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "metadata/cluster/server_table.h"
 
 namespace rackfs {
@@ -64,6 +66,7 @@ struct DiskView {
   // The rate of background transfers, seeks included. Zero if it has not been reported.
   uint64_t transfer_bandwidth = 0;
 
+  FailureDomain GetDomain() const { return {rack}; }
   bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
   bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }
@@ -81,6 +84,9 @@ struct DiskView {
            rack == other.rack;
   }
 };
+
+// `views` is indexed by DiskIndex.
+CopySpread ComputeSpread(std::span<const DiskIndex> disks, std::span<const DiskView> views);
 
 // The views of all disks, with the indexes that placement needs. Performs no I/O.
 class DiskCatalog {
@@ -102,6 +108,12 @@ class DiskCatalog {
   size_t GetDiskCount() const { return disks_.size(); }
   const DiskView& GetDisk(DiskIndex index) const { return disks_[index]; }
   const std::vector<DiskView>& GetDisks() const { return disks_; }
+
+  CopySpread GetSpread(std::span<const DiskIndex> disks) const {
+    return ComputeSpread(disks, disks_);
+  }
+  // True if a writable disk can receive another copy of a chunk that is on `kept_disks`.
+  bool HasDestination(std::span<const DiskIndex> kept_disks) const;
 
   // Returns the bandwidth of the disk, its server's share of the host link, and the lowest
   // bandwidth that a server reports for the uplink of its rack.

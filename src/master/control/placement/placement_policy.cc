@@ -84,8 +84,8 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     if (disks.empty() || (!copyset.empty() && get_load(copyset) < get_load(disks)))
       disks = std::move(copyset);
   }
-  AddDisksFromOtherRacks(random_(), avoided_disks, kReplicaCount, disks);
-  AddDisksFromOtherRacks(random_(), {}, kReplicaCount, disks);
+  AddDisksFromOtherRacks(random_(), avoided_disks, kStandardRedundancy.GetCopyCount(), disks);
+  AddDisksFromOtherRacks(random_(), {}, kStandardRedundancy.GetCopyCount(), disks);
 
   Placement placement = {disks[0], disks[1], disks[2]};
   std::ranges::shuffle(placement, random_);
@@ -97,8 +97,9 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
 DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count) const {
   DiskList substitutes;
   if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) {
+    const CopySpread spread = catalog_.GetSpread(kept_disks);
     for (const DiskIndex disk : catalog_.GetWritableDisks()) {
-      if (!SharesRack(kept_disks, catalog_.GetDisk(disk).rack)) substitutes.push_back(disk);
+      if (!spread.HasRack(catalog_.GetDisk(disk).rack)) substitutes.push_back(disk);
     }
     return substitutes;
   }
@@ -149,7 +150,7 @@ std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex
   const uint64_t key =
       CombineKeys(anchor, random_() % (GetScatterWidth() / kPeersPerAnchoredCopyset));
   DiskList disks = {anchor};
-  while (disks.size() < kReplicaCount) {
+  while (disks.size() < kStandardRedundancy.GetCopyCount()) {
     const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, disks.size()), disks);
     if (!peer) return std::nullopt;
     disks.push_back(*peer);
@@ -158,11 +159,12 @@ std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex
 }
 
 std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const DiskList& disks) const {
+  const CopySpread spread = catalog_.GetSpread(disks);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     key = CombineKeys(key, attempt);
     const DiskIndex peer = GetConsistentBucket(key, catalog_.GetDiskCount());
     const DiskView& view = catalog_.GetDisk(peer);
-    if (view.IsMember() && !SharesRack(disks, view.rack) &&
+    if (view.IsMember() && !spread.HasRack(view.rack) &&
         PassesCapacityFilter(peer, CombineKeys(key, peer))) {
       return peer;
     }
@@ -173,15 +175,17 @@ std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const DiskList&
 void PlacementPolicy::AddDisksFromOtherRacks(uint64_t key, std::span<const DiskIndex> avoided_disks,
                                              size_t count, DiskList& disks) const {
   const std::vector<RackIndex>& racks = catalog_.GetWritableRacks();
+  CopySpread spread = catalog_.GetSpread(disks);
   for (size_t rack_offset = 0; rack_offset < racks.size() && disks.size() < count; ++rack_offset) {
     const RackIndex rack = racks[(key % racks.size() + rack_offset) % racks.size()];
-    if (SharesRack(disks, rack)) continue;
+    if (spread.HasRack(rack)) continue;
     const std::vector<DiskIndex>& candidates = catalog_.GetWritableDisksInRack(rack);
     const size_t first_index = CombineKeys(key, rack) % candidates.size();
     for (size_t offset = 0; offset < candidates.size(); ++offset) {
       const DiskIndex candidate = candidates[(first_index + offset) % candidates.size()];
       if (ContainsDisk(avoided_disks, candidate)) continue;
       disks.push_back(candidate);
+      spread.AddCopy(catalog_.GetDisk(candidate).GetDomain());
       break;
     }
   }
@@ -194,11 +198,6 @@ bool PlacementPolicy::PassesCapacityFilter(DiskIndex disk, uint64_t random_bits)
   return capacity_bytes == 0 ||
          static_cast<double>(capacity_bytes) >=
              threshold * static_cast<double>(catalog_.GetReferenceCapacity());
-}
-
-bool PlacementPolicy::SharesRack(const DiskList& disks, RackIndex rack) const {
-  return std::ranges::any_of(disks,
-                             [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
 }
 
 bool PlacementPolicy::HasLocalSpace(const DiskList& disks, RackIndex rack) const {
@@ -245,13 +244,13 @@ double PlacementPolicy::GetLoad(const DiskList& disks) const {
 
 absl::Status PlacementPolicy::CheckWritableRacks() const {
   const size_t writable_rack_count = catalog_.GetWritableRacks().size();
-  if (writable_rack_count >= kReplicaCount) return absl::OkStatus();
-  const std::string counts =
-      absl::StrFormat("required_racks=%d writable_racks=%d live_racks=%d", kReplicaCount,
-                      writable_rack_count, catalog_.GetRackInServiceCount());
+  if (kStandardRedundancy.HasEnoughRacks(writable_rack_count)) return absl::OkStatus();
+  const std::string counts = absl::StrFormat("required_racks=%d writable_racks=%d live_racks=%d",
+                                             kStandardRedundancy.GetCopyCount(),
+                                             writable_rack_count, catalog_.GetRackInServiceCount());
   // Clients do not retry this error, so it requires that no returning server could end it.
-  if (catalog_.GetRackInServiceCount() >= kReplicaCount &&
-      catalog_.GetRackWithSpaceCount() < kReplicaCount) {
+  if (kStandardRedundancy.HasEnoughRacks(catalog_.GetRackInServiceCount()) &&
+      !kStandardRedundancy.HasEnoughRacks(catalog_.GetRackWithSpaceCount())) {
     return WithReason(absl::ResourceExhaustedError("too few racks have free space: " + counts),
                       ErrorReason::kNoSpace);
   }

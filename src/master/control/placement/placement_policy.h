@@ -89,7 +89,6 @@ class PlacementPolicy {
                               DiskList& disks) const;
 
   bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
-  bool SharesRack(const DiskList& disks, RackIndex rack) const;
   // Returns true if one of `disks` is in `rack` and within `max_local_excess`.
   bool HasLocalSpace(const DiskList& disks, RackIndex rack) const;
   double GetCost(const DiskList& disks) const;

@@ -6,22 +6,22 @@
 namespace rackfs {
 
 ReservePlacement FindReservePlacement(const DiskCatalog& catalog) {
-  const auto get_rack = [&](DiskIndex disk) { return catalog.GetDisk(disk).rack; };
   const auto get_share = [&](DiskIndex disk) {
     return catalog.GetDisk(disk).available_bytes / (1 + catalog.GetDisk(disk).open_chunk_count);
   };
   ReservePlacement placement{.max_chunk_bytes = kMaxChunkBytes};
-  while (placement.disks.size() < kReplicaCount) {
+  CopySpread spread;
+  while (!kStandardRedundancy.IsSatisfied(spread)) {
     std::optional<DiskIndex> best_disk;
     for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
-      if (catalog.GetDisk(disk).IsInService() &&
-          std::ranges::count(placement.disks, get_rack(disk), get_rack) == 0 &&
+      if (catalog.GetDisk(disk).IsInService() && !spread.HasRack(catalog.GetDisk(disk).rack) &&
           (!best_disk || get_share(disk) > get_share(*best_disk))) {
         best_disk = disk;
       }
     }
     if (!best_disk) return {};
     placement.disks.push_back(*best_disk);
+    spread.AddCopy(catalog.GetDisk(*best_disk).GetDomain());
     placement.max_chunk_bytes =
         std::min(placement.max_chunk_bytes, catalog.GetDisk(*best_disk).available_bytes / 2);
   }

@@ -19,14 +19,14 @@ class Assessor {
 
   ChunkAssessment Assess() const {
     ChunkAssessment assessment = {.request = PlanNextStep()};
-    const size_t healthy_rack_count = CountGoodRacks(DiskCondition::kHealthy);
-    if (healthy_rack_count >= kReplicaCount) {
+    const CopySpread healthy_spread = GetSpread(SelectGoodDisks(DiskCondition::kHealthy));
+    const int tolerated_count = RedundancyPolicy::CountToleratedFailures(healthy_spread);
+    if (kStandardRedundancy.IsSatisfied(healthy_spread)) {
       const bool is_trimmed =
           assessment.request && assessment.request->priority == RepairPriority::kTrim;
       assessment.redundancy = is_trimmed ? Redundancy::kSurplus : Redundancy::kFull;
-    } else if (healthy_rack_count > 0) {
-      assessment.redundancy =
-          healthy_rack_count == 1 ? Redundancy::kOneRack : Redundancy::kTwoRacks;
+    } else if (tolerated_count >= 0) {
+      assessment.redundancy = tolerated_count == 0 ? Redundancy::kOneRack : Redundancy::kTwoRacks;
     } else if (std::ranges::any_of(SelectGoodDisks(DiskCondition::kSuspect),
                                    [&](DiskIndex disk) { return disks_[disk].is_reconciling; })) {
       assessment.redundancy = Redundancy::kReconciling;
@@ -52,8 +52,8 @@ class Assessor {
                              .sources = SelectFirstOfEachRack(candidates),
                              .needs_all_sources = true,
                              .expiry_count = history_.expiry_count};
-    if (request.sources.size() < kReplicaCount) return std::nullopt;
-    request.sources.resize(kReplicaCount);
+    if (!HasAllCopies(request.sources)) return std::nullopt;
+    request.sources.resize(kStandardRedundancy.GetCopyCount());
     std::ranges::sort(request.sources);
     return request;
   }
@@ -78,33 +78,34 @@ class Assessor {
     });
   }
 
-  bool SharesRack(const DiskList& selection, DiskIndex disk) const {
-    return std::ranges::any_of(
-        selection, [&](DiskIndex other) { return disks_[other].rack == disks_[disk].rack; });
+  CopySpread GetSpread(const DiskList& selection) const { return ComputeSpread(selection, disks_); }
+
+  bool HasAllCopies(const DiskList& selection) const {
+    return kStandardRedundancy.IsSatisfied(GetSpread(selection));
+  }
+
+  bool HasGoodReplica(DiskCondition worst_condition) const {
+    return !SelectGoodDisks(worst_condition).empty();
   }
 
   DiskList SelectFirstOfEachRack(const DiskList& candidates) const {
     DiskList selection;
+    CopySpread spread;
     for (const DiskIndex disk : candidates) {
-      if (!SharesRack(selection, disk)) selection.push_back(disk);
+      if (spread.AddCopy(disks_[disk].GetDomain())) selection.push_back(disk);
     }
     return selection;
   }
 
-  size_t CountGoodRacks(DiskCondition worst_condition) const {
-    return SelectFirstOfEachRack(SelectGoodDisks(worst_condition)).size();
-  }
-
-  size_t CountReliableRacks(DiskCondition worst_condition) const {
-    return SelectFirstOfEachRack(SelectDisks([&](ReplicaState state, const DiskView& view) {
-             return state == ReplicaState::kGood && view.condition <= worst_condition &&
-                    !view.is_evacuated;
-           }))
-        .size();
+  DiskList SelectReliableDisks(DiskCondition worst_condition) const {
+    return SelectDisks([&](ReplicaState state, const DiskView& view) {
+      return state == ReplicaState::kGood && view.condition <= worst_condition &&
+             !view.is_evacuated;
+    });
   }
 
   bool IsLost() const {
-    if (CountGoodRacks(DiskCondition::kOverdue) > 0) return false;
+    if (HasGoodReplica(DiskCondition::kOverdue)) return false;
     const DiskList damaged_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
       return state == ReplicaState::kDamaged && view.condition < DiskCondition::kDead;
     });
@@ -116,16 +117,17 @@ class Assessor {
   std::optional<RepairRequest> PlanNextStep() const {
     const DiskList kept_disks =
         SelectGoodDisks(DiskCondition::kOverdue, /*excludes_draining=*/true);
-    if (CountReliableRacks(DiskCondition::kSuspect) <= 1) {
+    const CopySpread present_spread = GetSpread(SelectReliableDisks(DiskCondition::kSuspect));
+    if (RedundancyPolicy::CountToleratedFailures(present_spread) <= 0) {
       return PlanCopy(RepairPriority::kLastReplica, kept_disks);
     }
-    if (CountReliableRacks(DiskCondition::kOverdue) < kReplicaCount) {
+    if (!HasAllCopies(SelectReliableDisks(DiskCondition::kOverdue))) {
       return PlanCopy(RepairPriority::kRepair, kept_disks);
     }
-    if (SelectFirstOfEachRack(kept_disks).size() < kReplicaCount) {
+    if (!HasAllCopies(kept_disks)) {
       return PlanCopy(RepairPriority::kDrain, kept_disks);
     }
-    if (replicas_.size() > kReplicaCount) return PlanTrim();
+    if (kStandardRedundancy.HasSurplus(replicas_.size())) return PlanTrim();
     return move_ ? PlanMove(kept_disks) : std::nullopt;
   }
 
@@ -157,7 +159,7 @@ class Assessor {
     if (history_.allows_partial_copy) PlanPartialCopy(request);
     const bool is_exhausted =
         request.allows_partial_copy ? history_.has_failed_partial_copy : history_.has_failed_merge;
-    if (is_exhausted && CountGoodRacks(DiskCondition::kHealthy) == 0) {
+    if (is_exhausted && !HasGoodReplica(DiskCondition::kHealthy)) {
       request.priority = RepairPriority::kLostChunk;
     }
 
@@ -171,7 +173,9 @@ class Assessor {
                         }),
                         std::back_inserter(bad_disks));
     }
-    const auto is_rack_taken = [&](DiskIndex disk) { return SharesRack(request.kept_disks, disk); };
+    const auto is_rack_taken = [&](DiskIndex disk) {
+      return GetSpread(request.kept_disks).HasRack(disks_[disk].rack);
+    };
     bad_disks.erase(std::ranges::remove_if(bad_disks, is_rack_taken).begin(), bad_disks.end());
     if (!bad_disks.empty()) {
       request.in_place_destination = bad_disks[history_.failure_count % bad_disks.size()];
@@ -200,7 +204,7 @@ class Assessor {
 
   // While no replica is whole, damaged ones are kept until they are in three racks.
   void PlanPartialCopy(RepairRequest& request) const {
-    if (CountGoodRacks(DiskCondition::kHealthy) > 0) return;
+    if (HasGoodReplica(DiskCondition::kHealthy)) return;
     DiskList holders = SelectDisks([](ReplicaState state, const DiskView& view) {
       return state != ReplicaState::kMissing && view.IsMember();
     });
@@ -208,8 +212,7 @@ class Assessor {
     std::ranges::copy_if(holders, std::back_inserter(updatable_holders), [&](DiskIndex disk) {
       return std::ranges::count(history_.full_holders, disk) == 0;
     });
-    request.allows_partial_update =
-        SelectFirstOfEachRack(updatable_holders).size() >= kReplicaCount;
+    request.allows_partial_update = HasAllCopies(updatable_holders);
     if (request.allows_partial_update) return;
     request.allows_partial_copy = true;
     request.kept_disks = std::move(holders);
@@ -232,7 +235,7 @@ class Assessor {
 
   std::optional<RepairRequest> PlanMove(DiskList kept_disks) const {
     const auto* source = std::ranges::find(kept_disks, move_->source);
-    if (source == kept_disks.end() || CountGoodRacks(DiskCondition::kHealthy) < kReplicaCount) {
+    if (source == kept_disks.end() || !HasAllCopies(SelectGoodDisks(DiskCondition::kHealthy))) {
       return std::nullopt;
     }
     kept_disks.erase(source);
@@ -251,12 +254,14 @@ class Assessor {
 }  // namespace
 
 bool IsFullyReplicated(const ReplicaList& replicas, std::span<const DiskView> disks) {
-  const auto get_rack = [&](const Replica& replica) { return disks[replica.disk_index].rack; };
-  return replicas.size() == kReplicaCount &&
-         std::ranges::all_of(replicas, [&](const Replica& replica) {
-           return replica.state == ReplicaState::kGood && disks[replica.disk_index].IsInService() &&
-                  std::ranges::count(replicas, get_rack(replica), get_rack) == 1;
-         });
+  CopySpread spread;
+  for (const Replica& replica : replicas) {
+    const DiskView& view = disks[replica.disk_index];
+    if (replica.state != ReplicaState::kGood || !view.IsInService()) return false;
+    spread.AddCopy(view.GetDomain());
+  }
+  return kStandardRedundancy.IsSatisfied(spread) &&
+         !kStandardRedundancy.HasSurplus(replicas.size());
 }
 
 ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,

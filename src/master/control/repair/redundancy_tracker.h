@@ -1,16 +1,15 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <functional>
-#include <memory>
-#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "common/exponential_backoff.h"
 #include "master/control/leader_context.h"
+#include "master/control/repair/disk_scanner.h"
+#include "master/control/repair/redundancy_counters.h"
+#include "master/control/repair/repair_backoffs.h"
 #include "master/control/repair/repair_queue.h"
 #include "master/control/repair/repair_scheduler.h"
 #include "proto/administration.pb.h"
@@ -19,7 +18,7 @@
 namespace rackfs {
 
 // Keeps the redundancy counts and the repair queue up to date. It assesses a chunk when the chunk
-// changes, and walks the inventory of a disk, in slices, when the state of that disk changes.
+// changes, when its backoff ends, and when the state of one of its disks changes.
 class RedundancyTracker {
  public:
   struct Callbacks {
@@ -66,6 +65,9 @@ class RedundancyTracker {
   // True if `chunk_id` has three good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
 
+  // The chunks whose latest assessment is kLost, including those that no file uses.
+  const absl::btree_set<ChunkId>& GetLostChunkIds() const { return lost_chunk_ids_; }
+
   // True while changes that may queue chunks are not assessed yet.
   bool HasUrgentWork() const;
 
@@ -74,92 +76,33 @@ class RedundancyTracker {
   void FillCounts(proto::ClusterStatus::Chunks& counts) const;
 
  private:
-  static constexpr size_t kSlotsPerPage = 1 << 16;
-
-  // The disks of a chunk that determine whether another attempt can achieve more.
-  struct ChunkDisks {
-    void EraseDisk(DiskIndex disk);
-
-    // With the log index of the server's registration, since a restart can bring new files.
-    std::vector<std::pair<DiskIndex, LogIndex>> readable_disks;
-    DiskList member_disks;
-
-    bool operator==(const ChunkDisks&) const = default;
-  };
-
-  struct Backoff {
-    ExponentialBackoff delays;
-    RepairHistory history;
-    TimePoint end_time;
-    // As of the failure. A change ends the backoff.
-    ChunkDisks disks;
-  };
-
-  // Visits the listed replicas of a disk, and then its pending deletions.
-  struct Walk {
-    DiskIndex disk = 0;
-    ChunkSlot next_slot = 0;
-    std::optional<ChunkId> next_deletion;
-    bool is_deferred = false;
-    // The value of MayLowerRedundancy() before the walk.
-    bool may_lower_redundancy = false;
-  };
-
   Task<> AssessContinuously();
   Task<> LoadSurplusChunks();
   void AssessChunks();
-  void ScheduleWalk(DiskIndex disk);
-  void StartNextWalk();
-  size_t ContinueWalk(size_t max_count);
-  size_t ContinueDeletionWalk(size_t max_count);
   void RefreshChunk(ChunkId chunk_id);
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
-  void SetRedundancy(ChunkSlot slot, Redundancy redundancy);
-  // See RepairHistory::full_holders.
-  DiskList FindFullHolders(ChunkId chunk_id) const;
-  void RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outcome, const RepairTask& task);
-  // Ends the backoff if the disks of the chunk, other than `ignored_disk`, have changed, and
-  // forgets most of the history if they include a new source. Returns true in the second case.
-  bool ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ignored_disk);
-  void ForgetBackoff(ChunkId chunk_id);
-  ChunkDisks ListChunkDisks(ChunkId chunk_id) const;
-  uint64_t CountPossiblyDegradedChunks(DiskIndex disk) const;
-  // True if the counts may still include replicas of `disk` that its next walk will discount.
-  bool MayLowerRedundancy(DiskIndex disk) const;
-  // `known_count` is the number of racks that the worst assessed chunk lacks.
-  uint32_t ComputeMaxMissingRacks(size_t known_count) const;
 
   LeaderContext& context_;
   RepairQueue& queue_;
   const Callbacks callbacks_;
   ConditionVariable change_;
 
-  // The view of each disk as of the start of its latest walk. A disk that returns to that state
-  // before the next walk starts needs none, which saves most walks after a mass restart.
-  std::vector<DiskView> assessed_disks_;
-  // Of each disk's server, as of the latest ExamineDisk().
-  std::vector<LogIndex> registration_indexes_;
-  // Ordered by urgency (true sorts last) and index.
-  absl::btree_set<std::pair<bool, DiskIndex>> waiting_walks_;
-  // Disks that need a walk even though their state has not changed.
-  absl::btree_set<DiskIndex> unassessed_disks_;
+  DiskScanner scanner_;
+  RepairBackoffs backoffs_;
+  RedundancyCounters counters_;
+
   // Disks whose chunks did not fit into the queue.
   absl::btree_set<DiskIndex> overflowed_disks_;
-  std::optional<Walk> walk_;
   std::deque<ChunkId> changed_chunk_ids_;
 
-  // One byte per slot, in pages that are allocated when they first hold a value other than kFull.
-  std::vector<std::unique_ptr<std::array<Redundancy, kSlotsPerPage>>> redundancy_pages_;
-  std::array<uint64_t, kRedundancyCount> redundancy_counts_ = {};
+  absl::btree_set<ChunkId> lost_chunk_ids_;
   // The lost chunks that no file uses, which count as kFull.
   absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
 
   absl::btree_multiset<ChunkId> busy_chunk_ids_;
-  absl::btree_map<ChunkId, Backoff> backoffs_;
-  absl::btree_set<std::pair<TimePoint, ChunkId>> backoff_timers_;
   absl::btree_map<ChunkId, ReplicaMove> moves_;
   absl::btree_set<ChunkId> verification_requests_;
 };

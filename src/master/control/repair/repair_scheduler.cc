@@ -302,13 +302,12 @@ DiskList RepairScheduler::FindFullDestinations(const RepairGroup& group) const {
   if (best_disk && !has_space(*best_disk)) best_disk.reset();
   if (request.priority == RepairPriority::kLastReplica &&
       (!best_disk || best_disk == request.avoided_destination)) {
-    const auto get_rack = [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack; };
+    const CopySpread spread = catalog_.GetSpread(request.kept_disks);
     const auto get_rank = [&](DiskIndex disk) {
       return std::pair(disk != request.avoided_destination, catalog_.GetDisk(disk).available_bytes);
     };
     for (DiskIndex disk = 0; disk < catalog_.GetDiskCount(); ++disk) {
-      if (has_space(disk) &&
-          std::ranges::count(request.kept_disks, get_rack(disk), get_rack) == 0 &&
+      if (has_space(disk) && !spread.HasRack(catalog_.GetDisk(disk).rack) &&
           (!best_disk || get_rank(disk) > get_rank(*best_disk))) {
         best_disk = disk;
       }
