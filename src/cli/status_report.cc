@@ -10,6 +10,7 @@
 
 #include "common/constants.h"
 #include "common/feature_level.h"
+#include "common/master_racks.h"
 #include "common/units.h"
 #include "protocol/cluster_status.h"
 
@@ -267,6 +268,11 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
     warnings.push_back(absl::StrCat(
         CountToleratedMasterFailures(status) == 0 ? "ONE MORE MASTER FAILURE STOPS SERVICE. " : "",
         "Unreachable or recovering masters: ", names, "."));
+  }
+  MasterRacks master_racks;
+  for (const auto& master : status.masters()) master_racks.AddMaster(master.rack());
+  if (const auto risk = master_racks.DescribeOutageRisk()) {
+    warnings.push_back(absl::StrCat("Too few masters: ", *risk, "."));
   }
   for (const auto& [state, count] : {std::pair{"dead", status.chunkservers().dead()},
                                      {"suspect", status.chunkservers().suspect()}}) {

@@ -65,11 +65,11 @@ TEST(StatusReportTest, WarningsNameServersDisksMastersAndMaintenance) {
       faults { server: "store2" disk_path: "/mnt/disk1" state: "failed" }
       racks { name: "rack7" servers_in_maintenance: 2 })",
                                                             &status));
-  EXPECT_THAT(
-      ListStatusWarnings(status),
-      testing::ElementsAre(HasSubstr("WRITES ARE REFUSED"),
-                           testing::ContainsRegex("STOPS SERVICE.*master3"), HasSubstr("store1"),
-                           HasSubstr("store2:/mnt/disk1"), HasSubstr("2 servers in rack7")));
+  EXPECT_THAT(ListStatusWarnings(status),
+              testing::ElementsAre(
+                  HasSubstr("WRITES ARE REFUSED"), testing::ContainsRegex("STOPS SERVICE.*master3"),
+                  HasSubstr("Too few masters"), HasSubstr("store1"), HasSubstr("store2:/mnt/disk1"),
+                  HasSubstr("2 servers in rack7")));
 }
 
 TEST(StatusReportTest, WarnsOfFreezeFaultyDisksAndOverdueScrub) {

@@ -30,15 +30,9 @@ absl::StatusOr<std::vector<Member>> ComputeNewMembers(std::vector<Member> member
   if (!old_name.empty() && removed_count == 0 && (is_adding || has_other_predecessor)) {
     return absl::NotFoundError(absl::StrFormat("master is not a member: name=%s", old_name));
   }
-  if (is_adding) {
-    if (!new_member.rack.empty() &&
-        std::ranges::find(members, new_member.rack, &Member::rack) != members.end()) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("rack already has a master: rack=%s", new_member.rack));
-    }
-    members.push_back(new_member);
-  }
+  if (is_adding) members.push_back(new_member);
   RETURN_IF_ERROR(ValidateMembers(members));
+  RETURN_IF_ERROR(GetMemberRacks(members).Validate());
   return members;
 }
 
@@ -80,8 +74,8 @@ Task<absl::Status> ReplaceMember(CoreDriver& driver, std::string old_name, Membe
     }
   } while (co_await driver.WaitForChange(deadline));
   co_return absl::DeadlineExceededError(absl::StrFormat(
-      "membership change needs the new master and a majority, or for growth all members, to be "
-      "running and up to date: old_name=%s new_name=%s",
+      "membership change needs the new master and a majority to be running and up to date: "
+      "old_name=%s new_name=%s",
       old_name, new_member.name));
 }
 

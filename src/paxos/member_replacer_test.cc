@@ -90,10 +90,23 @@ TEST_F(MemberReplacerTest, ChangeInTheLogOfADeposedLeaderIsNotReportedAsRefused)
   EXPECT_NE(GetReason(status), ErrorReason::kNotLeader);
 }
 
+TEST_F(MemberReplacerTest, MastersShareARackUnlessTheyAreAMajority) {
+  StartGroup(1);
+  SimulatedMaster& learner = group_.AddMaster();
+  learner.member.rack = masters_[0].member.rack;
+  group_.Start(learner);
+  ASSERT_OK(ReplaceMember("m4", learner.member));
+  ASSERT_TRUE(group_.WaitUntilConverged());
+  ASSERT_OK(ReplaceMember("m3", {}));
+  ASSERT_TRUE(group_.WaitUntilConverged());
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m2", {})));
+  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m2", {"new", "new:1", "rack-m0"})));
+  EXPECT_EQ(GetMemberCount(), 4U);
+}
+
 TEST_F(MemberReplacerTest, RefusesInvalidChanges) {
   StartGroup(1);
   EXPECT_TRUE(absl::IsNotFound(ReplaceMember("unknown", {"new", "new:1", "rack-new"})));
-  EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"new", "new:1", "rack-m1"})));
   EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"new", "m1:7000", "rack-new"})));
   EXPECT_TRUE(absl::IsInvalidArgument(ReplaceMember("m0", {"m0", "new:1", "rack-m0"})));
 }

@@ -14,10 +14,16 @@
 namespace rackfs::paxos {
 namespace {
 
+// Of each 60 seeds, 10 have three masters, 10 four, 30 five and 10 six.
+size_t GetMemberCount(uint64_t seed) {
+  if ((seed - 1) % 60 >= 40) return seed % 2 == 0 ? 4 : 6;
+  return seed % 4 == 0 ? 3 : 5;
+}
+
 class RandomScenario {
  public:
   explicit RandomScenario(uint64_t seed)
-      : member_count_(seed % 4 == 0 ? 3 : 5), group_(member_count_, seed) {}
+      : member_count_(GetMemberCount(seed)), group_(member_count_, seed) {}
 
   void Run();
 
@@ -220,8 +226,7 @@ void RandomScenario::InjectDiskFault(SimulatedMaster& master) {
 void RandomScenario::LoseState(SimulatedMaster& master) {
   if (master_with_lost_state_ != nullptr && master_with_lost_state_ != &master) return;
   master_with_lost_state_ = &master;
-  // Three masters tolerate only the losses that they can detect.
-  const uint64_t kind = random_.GetBelow(member_count_ == 3 ? 2 : 5);
+  const uint64_t kind = random_.GetBelow(5);
   spdlog::info("state loss {}: name={}", kind, master.member.name);
   if (kind == 0) return DamageFile(master.disk);
   master.host.CutPower();
@@ -239,7 +244,7 @@ void RandomScenario::DamageFile(SimulatedDisk& disk) {
   if (paths.empty()) return;
   const std::string& path = random_.ChooseElement(paths);
   const uint64_t offset = random_.GetLogUniform(disk.ReadFile(path)->size() + 1) - 1;
-  switch (random_.GetBelow(member_count_ == 3 ? 2 : 4)) {
+  switch (random_.GetBelow(4)) {
     case 0:
       EXPECT_OK(disk.FlipBit(path, offset));
       break;
@@ -300,7 +305,7 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
 
 TEST(PaxosNodeRandomTest, KeepsSafetyUnderFaultsAndProgressesAfterThem) {
   const uint64_t first_seed = GetEnvironmentNumber("PAXOS_FIRST_SEED", 1);
-  const uint64_t seed_count = GetEnvironmentNumber("PAXOS_SEED_COUNT", 40);
+  const uint64_t seed_count = GetEnvironmentNumber("PAXOS_SEED_COUNT", 60);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(absl::StrFormat("replay with PAXOS_FIRST_SEED=%d PAXOS_SEED_COUNT=1", seed));
     RandomScenario(seed).Run();

@@ -120,6 +120,10 @@ class LocalCluster(CommandLine):
         self.directory = directory
 
     def start_nodes(self, *options: object, settings: Mapping[str, object] | None = None) -> None:
+        """To save processes, `--racks=3` implies three masters unless `--masters` is given."""
+        arguments = "=".join(map(str, options)) + "="
+        if "--racks=3=" in arguments and "--masters" not in arguments and BINARY in self.program:
+            options += ("--masters=3",)
         assignments = [f"--set={key}={value}" for key, value in (settings or {}).items()]
         self.run_command("cluster", "up", self.directory, *options, *assignments)
 

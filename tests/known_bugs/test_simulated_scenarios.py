@@ -47,12 +47,6 @@ def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenari
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_replaced_master_and_an_old_disk_elect_no_leader(measure_scenario):
-    leader_count = measure_scenario("OldDiskBesideAReplacedMemberOfThree", "leader_count")
-    check_promise(leader_count == 0, "the former group of three has a leader that lacks a commit")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
     check_promise(measure_scenario("ChargeOfACompactedChunk", "chunk_count") > 0,
                   "the team is charged for no chunk, although its file occupies one")

@@ -1,5 +1,5 @@
 /*
- * Election, replication and restart of five masters. check.sh runs it.
+ * Election, replication and restart of three to six masters. check.sh runs it.
  *
  * Property: all chosen logs are prefixes of one log.
  *
@@ -15,11 +15,13 @@
  * - Masters are interchangeable, so they are sorted after each step.
  * Membership changes, snapshots and read checks are not modelled.
  *
- * -DANY_THREE, -DSINGLE_PREPARE and -DNO_RECOVERY each remove one part of the restart rule.
+ * -DNO_EXTRA_VOTE, -DSINGLE_PREPARE and -DNO_RECOVERY each remove one part of the restart rule.
  * -DMERGE_SECOND_PREPARES delivers all second Prepares of a ballot in one step, to save states.
  */
 
+#ifndef MASTERS
 #define MASTERS 5
+#endif
 #ifndef BALLOTS
 #define BALLOTS 3
 #endif
@@ -62,7 +64,16 @@
 #define IS_UNRECOVERED(master) GET(master, 19, 1)
 #define SET_UNRECOVERED(master, value) SET(master, 19, 1, value)
 
-#define COUNT(predicate) (predicate(0) + predicate(1) + predicate(2) + predicate(3) + predicate(4))
+#if MASTERS == 3
+#define COUNT_REST(predicate) 0
+#elif MASTERS == 4
+#define COUNT_REST(predicate) predicate(3)
+#elif MASTERS == 5
+#define COUNT_REST(predicate) predicate(3) + predicate(4)
+#else
+#define COUNT_REST(predicate) predicate(3) + predicate(4) + predicate(5)
+#endif
+#define COUNT(predicate) (predicate(0) + predicate(1) + predicate(2) + COUNT_REST(predicate))
 #define HAS_FIRST_VOTE(master) (GET_REPLY(master, ballot) == FIRST_VOTE)
 #define HAS_RECOVERED_FIRST_VOTE(master) (HAS_FIRST_VOTE(master) && !IS_UNRECOVERED(master))
 #define HAS_VOTE(master) (GET_REPLY(master, ballot) >= UNRECOVERED_VOTE)
@@ -76,11 +87,13 @@
   (GET_PROMISE(master) <= ballot && !(ballot > 1 && AWAITS_SECOND_PREPARE(1)) && \
    !(ballot > 2 && AWAITS_SECOND_PREPARE(2)))
 
-#ifdef ANY_THREE
-#define IS_QUORUM(any, recovered) (COUNT(any) >= 3)
+#define MAJORITY (MASTERS / 2 + 1)
+#ifdef NO_EXTRA_VOTE
+#define RESTART_QUORUM (MASTERS - MAJORITY + 1)
 #else
-#define IS_QUORUM(any, recovered) (COUNT(recovered) >= 3 || COUNT(any) >= 4)
+#define RESTART_QUORUM (MASTERS - MAJORITY + 2)
 #endif
+#define IS_QUORUM(any, recovered) (COUNT(recovered) >= MAJORITY || COUNT(any) >= RESTART_QUORUM)
 
 int masters[MASTERS];
 byte phases[4];
@@ -199,7 +212,7 @@ inline handle_accept() {
        :: else
        fi;
        if
-       :: COUNT(HAS_ACKNOWLEDGED) >= 3 && !IS_PREFIX(scratch_log, chosen_log) ->
+       :: COUNT(HAS_ACKNOWLEDGED) >= MAJORITY && !IS_PREFIX(scratch_log, chosen_log) ->
             assert(IS_PREFIX(chosen_log, scratch_log));
             chosen_log = scratch_log;
             for (loop_index : 0 .. MASTERS - 1) {
@@ -226,7 +239,7 @@ inline restart_master() {
 inline step_master() {
   if
   :: CAN_PROMISE && (IS_UNRECOVERED(master) ||
-                     (phases[ballot] <= FIRST_PREPARE && COUNT(HAS_FIRST_VOTE) < 4)) ->
+                     (phases[ballot] <= FIRST_PREPARE && COUNT(HAS_FIRST_VOTE) < RESTART_QUORUM)) ->
        d_step { handle_first_prepare(); skip }
   :: phases[ballot] != LEADING && HAS_FIRST_VOTE(master) &&
      (phases[ballot] == SECOND_PREPARE || IS_QUORUM(HAS_FIRST_VOTE, HAS_RECOVERED_FIRST_VOTE)) ->

@@ -30,9 +30,9 @@ endif()
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_model_test COMMAND simulation_test --gtest_filter=${model_test})
   add_test(NAME simulation_fixed_seeds COMMAND rackfs_simulate --seeds 1..100 --require-coverage)
-  foreach(variant three-masters rollback restore streams)
+  foreach(variant three-masters even-masters rollback restore streams)
     add_test(NAME simulation_${variant} COMMAND rackfs_simulate --seeds 1..20 --variant ${variant})
   endforeach()
-  set_tests_properties(simulation_model_test simulation_fixed_seeds simulation_three-masters
+  set_tests_properties(simulation_model_test simulation_fixed_seeds simulation_three-masters simulation_even-masters
                        simulation_rollback simulation_restore simulation_streams PROPERTIES LABELS long)
 endif()

@@ -23,11 +23,9 @@ namespace {
 constexpr unsigned kSeedTimeoutSeconds = 600;
 
 const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
-    {"default", DrawDefaultScenario},
-    {"three-masters", DrawThreeMasterScenario},
-    {"restore", DrawRestoreScenario},
-    {"rollback", DrawRollbackScenario},
-    {"streams", DrawStreamScenario}};
+    {"default", DrawDefaultScenario},         {"three-masters", DrawThreeMasterScenario},
+    {"even-masters", DrawEvenMasterScenario}, {"restore", DrawRestoreScenario},
+    {"rollback", DrawRollbackScenario},       {"streams", DrawStreamScenario}};
 
 struct Arguments {
   uint64_t first_seed = 0;

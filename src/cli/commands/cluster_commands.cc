@@ -33,6 +33,8 @@ void AddUpCommand(Command& cluster) {
   const auto& rack_count = command.AddCountOption("--racks", "At least 3 (default 5)");
   const auto& chunkservers_per_rack =
       command.AddCountOption("--chunkservers-per-rack", "At least 1 (default 2)");
+  const auto& master_count =
+      command.AddCountOption("--masters", "3 to 9 (default 6 in 3 racks, 4 in 4, otherwise 5)");
   const auto& chunk_size =
       command.AddOption("--chunk-size", "SIZE", "1MiB to 1GiB (default 256MiB)");
   const auto& settings = command.AddAssignmentOption("--set", "Setting; see `rackfs settings`");
@@ -42,7 +44,8 @@ void AddUpCommand(Command& cluster) {
   const auto& timeout = command.AddTimeoutOption();
   command.SetAction([&]() -> absl::Status {
     const ClusterDirectory directory(path);
-    LaunchOptions options = {rack_count, chunkservers_per_rack, settings, excluded_racks, timeout};
+    LaunchOptions options = {rack_count, chunkservers_per_rack, master_count,
+                             settings,   excluded_racks,        timeout};
     if (chunk_size) options.settings["chunk.size"] = *chunk_size;
     RETURN_IF_ERROR(StartLocalCluster(directory, options));
     PrintLine("The cluster is running. To use it:");

@@ -11,6 +11,7 @@
 #include "cli/node/node_setup.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
+#include "paxos/core/membership.h"
 
 namespace rackfs {
 namespace {
@@ -37,9 +38,9 @@ std::vector<NodeConfig> ListNodes(const ClusterShape& shape) {
                      .host = name,
                      .directories = {absl::StrCat("../", rack, "/", name)}});
   };
-  const uint64_t master_count =
-      shape.rack_count >= kFullMasterCount ? kFullMasterCount : kReplicaCount;
-  for (uint64_t index = 0; index < master_count; ++index) add_node(NodeRole::kMaster, index, index);
+  for (uint64_t index = 0; index < shape.master_count; ++index) {
+    add_node(NodeRole::kMaster, index % shape.rack_count, index);
+  }
   for (uint64_t index = 0; index < shape.rack_count * shape.chunkservers_per_rack; ++index) {
     add_node(NodeRole::kChunkserver, index / shape.chunkservers_per_rack, index);
   }
@@ -72,10 +73,19 @@ absl::StatusOr<std::vector<NodeConfig>> BuildNodeConfigs(const ClusterShape& sha
 
 }  // namespace
 
+uint64_t GetDefaultMasterCount(uint64_t rack_count) {
+  return rack_count == 3 ? 6 : std::min<uint64_t>(rack_count, 5);
+}
+
 absl::Status ValidateShape(const ClusterShape& shape) {
   if (shape.rack_count < kReplicaCount) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "--racks is %d, but every chunk is stored in 3 racks; pass at least 3", shape.rack_count));
+  }
+  if (shape.master_count < kMinMasterCount || shape.master_count > paxos::kMaxMemberCount) {
+    return absl::InvalidArgumentError(absl::StrFormat("--masters is %d; pass %d to %d",
+                                                      shape.master_count, kMinMasterCount,
+                                                      paxos::kMaxMemberCount));
   }
   if (shape.chunkservers_per_rack == 0 ||
       shape.chunkservers_per_rack > kMaxChunkserverCount / shape.rack_count) {

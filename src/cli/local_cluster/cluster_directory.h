@@ -14,7 +14,12 @@ namespace rackfs {
 struct ClusterShape {
   uint64_t rack_count = 5;
   uint64_t chunkservers_per_rack = 2;
+  // The racks receive the masters in turn.
+  uint64_t master_count = 5;
 };
+
+// Returns the size of a master group that restarts without one of `rack_count` racks.
+uint64_t GetDefaultMasterCount(uint64_t rack_count);
 
 absl::Status ValidateShape(const ClusterShape& shape);
 

@@ -42,12 +42,14 @@ absl::Status ValidateOptions(const std::vector<LocalNode>& nodes, const LaunchOp
     chunkserver_count += node.config.role == NodeRole::kChunkserver ? 1 : 0;
   }
   const uint64_t chunkservers_per_rack = chunkserver_count / racks.size();
+  const uint64_t master_count = nodes.size() - chunkserver_count;
   if (options.rack_count.value_or(racks.size()) != racks.size() ||
+      options.master_count.value_or(master_count) != master_count ||
       options.chunkservers_per_rack.value_or(chunkservers_per_rack) != chunkservers_per_rack) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "the existing cluster has --racks %d --chunkservers-per-rack %d; omit these options or "
-        "choose another directory",
-        racks.size(), chunkservers_per_rack));
+        "the existing cluster has --racks %d --chunkservers-per-rack %d --masters %d; omit these "
+        "options or choose another directory",
+        racks.size(), chunkservers_per_rack, master_count));
   }
   for (const std::string& rack : options.excluded_racks) {
     if (racks.contains(rack)) continue;
@@ -141,6 +143,7 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   ClusterShape shape;
   shape.rack_count = options.rack_count.value_or(shape.rack_count);
   shape.chunkservers_per_rack = options.chunkservers_per_rack.value_or(shape.chunkservers_per_rack);
+  shape.master_count = options.master_count.value_or(GetDefaultMasterCount(shape.rack_count));
   RETURN_IF_ERROR(ValidateShape(shape));
   RETURN_IF_ERROR(ParseNodeSettings(options.settings).status());
 

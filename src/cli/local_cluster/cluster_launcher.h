@@ -16,6 +16,7 @@ struct LaunchOptions {
   // For an existing cluster, these must match if they are set.
   std::optional<uint64_t> rack_count;
   std::optional<uint64_t> chunkservers_per_rack;
+  std::optional<uint64_t> master_count;
   // Saved in the configuration of every node.
   SettingValues settings;
   std::vector<std::string> excluded_racks;

@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "common/status.h"
+#include "paxos/core/membership.h"
 
 namespace rackfs {
 namespace {
@@ -36,12 +37,14 @@ absl::StatusOr<std::vector<Member>> ReadMasters(ConfigFile& file) {
       if (other.address == master.address) {
         table.RejectValue("address", "another master has this address");
       }
-      if (other.rack == master.rack) table.RejectValue("rack", "another master is in this rack");
     }
     RETURN_IF_ERROR(table.Validate());
     masters.push_back(master);
   }
-  if (masters.size() < kReplicaCount) file.RejectValue("masters", "expected at least 3 masters");
+  if (masters.size() < kMinMasterCount) file.RejectValue("masters", "expected at least 3 masters");
+  if (const absl::Status status = paxos::GetMemberRacks(masters).Validate(); !status.ok()) {
+    file.RejectValue("masters", std::string(status.message()));
+  }
   return masters;
 }
 

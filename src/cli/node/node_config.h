@@ -13,8 +13,7 @@
 
 namespace rackfs {
 
-// The size of the master group of a cluster with at least that many racks.
-inline constexpr uint64_t kFullMasterCount = 5;
+inline constexpr uint64_t kMinMasterCount = 3;
 
 enum class NodeRole { kMaster, kChunkserver };
 

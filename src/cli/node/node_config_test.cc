@@ -60,7 +60,7 @@ TEST(NodeConfigTest, AppliesDefaultsAndSurvivesFormatting) {
 TEST(NodeConfigTest, ErrorsNameLineAndCause) {
   EXPECT_THAT(GetErrorAfterReplacing("host1:7100", "host1"), HasSubstr(":5: address: expected"));
   EXPECT_THAT(GetErrorAfterReplacing("disks", "disk"), HasSubstr(":6: unknown key \"disk\""));
-  EXPECT_THAT(GetErrorAfterReplacing("r3", "r2"), HasSubstr(":10: rack: another master"));
+  EXPECT_THAT(GetErrorAfterReplacing("r3", "r2"), HasSubstr("2 of 3 masters would be in rack r2"));
   EXPECT_THAT(GetErrorAfterReplacing("10m", "10"), HasSubstr(":12: liveness.dead_timeout"));
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/status.h"
+#include "paxos/core/membership.h"
 
 namespace rackfs {
 namespace {
@@ -19,20 +20,22 @@ bool IsLoopbackNode(const NodeConfig& node) {
   return node.host == "localhost" || node.host == "::1" || node.host.starts_with("127.");
 }
 
-absl::Status ValidateMasters(const std::vector<Member>& masters) {
-  if (masters.size() < kReplicaCount || masters.size() % 2 == 0) {
-    return MakeLayoutError("found %d masters; expected 5, or another odd number of at least 3",
-                           masters.size());
+absl::Status ValidateMasters(const std::vector<NodeConfig>& nodes) {
+  const std::vector<Member>& masters = nodes.front().masters;
+  if (masters.size() < kMinMasterCount) {
+    return MakeLayoutError("found %d masters; expected at least %d", masters.size(),
+                           kMinMasterCount);
   }
-  std::map<std::string, std::string> masters_by_rack;
-  for (const Member& master : masters) {
-    const auto [position, is_new] = masters_by_rack.emplace(master.rack, master.name);
+  std::map<std::string, std::string> masters_by_host;
+  for (const NodeConfig& node : nodes) {
+    if (node.role != NodeRole::kMaster) continue;
+    const auto [position, is_new] = masters_by_host.emplace(node.host, node.name);
     if (is_new) continue;
     return MakeLayoutError(
-        "masters %s and %s are both in rack %s, so they fail together; put each in its own rack",
-        position->second, master.name, master.rack);
+        "masters %s and %s are both on host %s, so they fail together; put each on its own host",
+        position->second, node.name, node.host);
   }
-  return absl::OkStatus();
+  return paxos::GetMemberRacks(masters).Validate();
 }
 
 absl::Status ValidateAddresses(const std::vector<NodeConfig>& nodes) {
@@ -104,7 +107,7 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
                            racks.size());
   }
   const NodeConfig& first_node = nodes.front();
-  RETURN_IF_ERROR(ValidateMasters(first_node.masters));
+  RETURN_IF_ERROR(ValidateMasters(nodes));
   RETURN_IF_ERROR(ValidateAddresses(nodes));
   RETURN_IF_ERROR(ValidateChange(previous_nodes, nodes));
   if (!previous_nodes.empty() && !are_masters_lost) {
@@ -112,14 +115,8 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
   }
 
   std::vector<std::string> warnings;
-  if (first_node.masters.size() < kFullMasterCount) {
-    const std::string risk =
-        "3 masters can lose acknowledged changes if one restarts with an old disk";
-    // A running cluster adds the racks before it can add masters in them.
-    if (racks.size() >= kFullMasterCount && previous_nodes.empty()) {
-      return MakeLayoutError("%s; with %d racks, use 5 masters", risk, racks.size());
-    }
-    warnings.push_back(risk + "; use 5 masters in 5 racks");
+  if (const auto risk = paxos::GetMemberRacks(first_node.masters).DescribeOutageRisk()) {
+    warnings.push_back(*risk);
   }
   if (racks.size() == kReplicaCount) {
     warnings.emplace_back(

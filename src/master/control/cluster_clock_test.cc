@@ -22,6 +22,22 @@ TEST(ClusterClockTest, BoundsIncludeTheTrueTimeDespiteAWrongMinority) {
   EXPECT_EQ(CombineClocks({1, 100, 1, 100}, 5), (ClusterTime{1, 1, 100}));
 }
 
+TEST(ClusterClockTest, EvenGroupIgnoresAWrongMinority) {
+  const ClusterTime exact = {100, 100, 100};
+  for (const int64_t wrong_ms : {1, 900}) {
+    EXPECT_EQ(CombineClocks({wrong_ms, 100, 100, 100}, 4), exact);
+    EXPECT_EQ(CombineClocks({wrong_ms, 100, 100}, 4, exact), exact);
+    EXPECT_EQ(CombineClocks({wrong_ms, wrong_ms, 100, 100, 100, 100}, 6), exact);
+    EXPECT_EQ(CombineClocks({wrong_ms, wrong_ms, 100, 100}, 6, exact), exact);
+  }
+}
+
+TEST(ClusterClockTest, BoundsIncludeTheTrueTimeIfHalfOfTheClocksAreWrong) {
+  EXPECT_EQ(CombineClocks({100, 100}, 4), std::nullopt);
+  EXPECT_EQ(CombineClocks({900, 900, 100, 100}, 4), (ClusterTime{100, 100, 900}));
+  EXPECT_EQ(CombineClocks({1, 1, 100, 100}, 4), (ClusterTime{1, 1, 100}));
+}
+
 TEST(ClusterClockTest, PreviousResultReplacesAbsentClocks) {
   const ClusterTime exact = {100, 100, 100};
   EXPECT_EQ(CombineClocks({100, 900}, 3, exact), exact);

@@ -24,7 +24,7 @@ constexpr size_t kMaxLagTicks = 2 * kElectionTimeoutTicks;
 // A restored member that has been silent for this long counts as stopped.
 constexpr uint64_t kEpochRefusalTicks = 4 * kElectionTimeoutTicks;
 
-// An idle master of a small group stores its commit index after this long.
+// An idle master stores its commit index after this long.
 constexpr uint64_t kCommitIndexWriteTicks = 4;
 
 // Bounds the memory of a leader whose disk is slower than those of a majority.
@@ -259,9 +259,9 @@ bool ConsensusCore::ShouldGrantPreVote(const wire::ConsensusRequest& request) co
 void ConsensusCore::TickCommitIndex() {
   commit_index_history_.pop_front();
   commit_index_history_.push_back(acceptor_.GetCommitIndex());
-  // If another master's old disk loses the last entries, only this index shows them to be chosen.
-  if (!acceptor_.IsCommitIndexWritten() && !GetMembership().ToleratesOldDisk() &&
-      !write_start_tick_ && tick_ >= write_end_tick_ + kCommitIndexWriteTicks) {
+  // If the other masters lose the last entries, only this index shows them to be chosen.
+  if (!acceptor_.IsCommitIndexWritten() && !write_start_tick_ &&
+      tick_ >= write_end_tick_ + kCommitIndexWriteTicks) {
     acceptor_.RequestWrite();
   }
 }

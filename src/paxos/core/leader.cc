@@ -99,7 +99,6 @@ void Leader::SetLearner(std::optional<Member> learner) {
 
 bool Leader::TryChangeMembers(const std::vector<Member>& members) {
   if (GetMembership().IsChanging() || !IsMembershipChosen()) return false;
-  const bool is_growing = members.size() > GetMembership().members.size();
   size_t ready_count = 0;
   for (const Member& member : members) {
     const MemberStatus status = GetMemberStatus(member);
@@ -108,10 +107,6 @@ bool Leader::TryChangeMembers(const std::vector<Member>& members) {
                           status.durable_log_index >= acceptor_.GetLog().GetLastBallotIndex() &&
                           status.durable_log_index + kMaxLearnerLag >= acceptor_.GetCommitIndex();
     if (!is_ready && !GetMembership().HasMember(member.name)) return false;
-    // A member that misses the growth of a group of three is a quorum of it with one old disk.
-    const bool has_membership =
-        status.durable_log_index >= acceptor_.GetLog().GetLastMembershipIndex();
-    if (is_growing && (!is_ready || !has_membership)) return false;
     ready_count += is_ready ? 1 : 0;
   }
   if (ready_count <= members.size() / 2) return false;

@@ -48,7 +48,7 @@ class Leader {
   const std::optional<Member>& GetLearner() const { return learner_; }
 
   // Starts a change to `members`, unless one is in progress or they are not ready for it.
-  // Growth requires all of them, and any other change a majority that includes the new ones.
+  // The change requires a majority of them that includes the new ones.
   bool TryChangeMembers(const std::vector<Member>& members);
 
   // Appends the digest on which a majority agrees, once per index.

@@ -10,8 +10,6 @@
 namespace rackfs::paxos {
 namespace {
 
-constexpr size_t kMaxMemberCount = 9;
-
 bool ContainsName(const std::vector<Member>& members, const std::string& name) {
   return std::ranges::find(members, name, &Member::name) != members.end();
 }
@@ -24,8 +22,6 @@ uint64_t GetListMajorityValue(const std::vector<Member>& members,
   std::sort(values.begin(), values.end(), std::greater());
   return values[members.size() / 2];
 }
-
-bool HasSpareVote(const std::vector<Member>& members) { return members.size() > 3; }
 
 bool IsListElectionQuorum(const std::vector<Member>& members, const Votes& votes) {
   size_t vote_count = 0;
@@ -41,12 +37,11 @@ bool IsListElectionQuorum(const std::vector<Member>& members, const Votes& votes
   const size_t majority_count = members.size() / 2 + 1;
   if (recovered_count >= majority_count) return true;
 
-  // This many masters intersect every majority. One more vote makes up for one old disk, which a
-  // group of three cannot afford if it is to restart without a rack.
+  // This many masters intersect every majority. One more vote makes up for one old disk, and
+  // completes a majority in an even group.
   const size_t intersecting_count = members.size() - majority_count + 1;
-  const size_t extra_count = HasSpareVote(members) ? 1 : 0;
   return intact_count >= intersecting_count &&
-         vote_count >= std::max(majority_count, intersecting_count + extra_count);
+         vote_count >= (members.size() == 1 ? 1 : intersecting_count + 1);
 }
 
 }  // namespace
@@ -74,10 +69,6 @@ bool Membership::IsElectionQuorum(const Votes& votes) const {
          (!IsChanging() || IsListElectionQuorum(previous_members, votes));
 }
 
-bool Membership::ToleratesOldDisk() const {
-  return HasSpareVote(members) && (!IsChanging() || HasSpareVote(previous_members));
-}
-
 bool Membership::IsNewGroup(const Votes& votes, uint64_t restore_epoch) const {
   return std::ranges::all_of(members, [&](const Member& member) {
     const auto vote = votes.find(member.name);
@@ -102,6 +93,12 @@ wire::Membership Encode(const Membership& membership) {
     *encoded.add_previous_members() = Encode(member);
   }
   return encoded;
+}
+
+MasterRacks GetMemberRacks(const std::vector<Member>& members) {
+  MasterRacks racks;
+  for (const Member& member : members) racks.AddMaster(member.rack);
+  return racks;
 }
 
 absl::Status ValidateMembers(const std::vector<Member>& members) {

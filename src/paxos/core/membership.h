@@ -6,9 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "common/master_racks.h"
 #include "paxos/protocol.h"
 
 namespace rackfs::paxos {
+
+inline constexpr size_t kMaxMemberCount = 9;
 
 // Granted replies by member name.
 using Votes = std::map<std::string, wire::ConsensusReply>;
@@ -30,9 +33,6 @@ struct Membership {
   // The restart rule: `votes` include a master that remembers each chosen entry and promise.
   bool IsElectionQuorum(const Votes& votes) const;
 
-  // False if the restart rule can elect a leader that lacks an entry which one old disk has lost.
-  bool ToleratesOldDisk() const;
-
   // Returns true if every member has voted, and none has held an entry of `restore_epoch`.
   bool IsNewGroup(const Votes& votes, uint64_t restore_epoch) const;
 
@@ -41,6 +41,8 @@ struct Membership {
 
 Membership Decode(const wire::Membership& membership);
 wire::Membership Encode(const Membership& membership);
+
+MasterRacks GetMemberRacks(const std::vector<Member>& members);
 
 // Returns InvalidArgument unless there are 1 to 9 members with distinct names and addresses.
 absl::Status ValidateMembers(const std::vector<Member>& members);

@@ -39,10 +39,18 @@ TEST(MembershipTest, FiveMastersNeedThreeRecoveredOrFourWithOneKnownLoss) {
   }
 }
 
-TEST(MembershipTest, ThreeMastersNeedTwoWithoutKnownLoss) {
-  const Membership membership{.members = MakeMembers("abc")};
-  EXPECT_TRUE(membership.IsElectionQuorum(MakeVotes("uu-")));
-  EXPECT_FALSE(membership.IsElectionQuorum(MakeVotes("red")));
+TEST(MembershipTest, UnrecoveredVotesShareTwoMastersWithEveryMajority) {
+  const auto is_quorum = [](std::string_view states) {
+    const Membership membership{
+        .members = MakeMembers(std::string_view("abcdef").substr(0, states.size()))};
+    return membership.IsElectionQuorum(MakeVotes(states));
+  };
+  for (const char* states : {"u", "ue", "rr-", "uuu", "uue", "uuu-", "uue-", "uuuu--", "uuud--"}) {
+    EXPECT_TRUE(is_quorum(states)) << states;
+  }
+  for (const char* states : {"e", "r-", "uu-", "ru-", "red", "rr--", "red-", "rrr---", "rred--"}) {
+    EXPECT_FALSE(is_quorum(states)) << states;
+  }
 }
 
 TEST(MembershipTest, ChangeNeedsQuorumsOfBothLists) {

@@ -12,8 +12,8 @@ from local_cluster import REPOSITORY, CommandLine
 EXAMPLE = (REPOSITORY / "examples/topology.toml").read_text()
 RACK5 = '  { name = "rack5", hosts = ["store51", "store52"] },\n'
 RACK6 = '  { name = "rack6", hosts = ["store61"] },\n'
-MASTER4, MASTER5 = (line for line in EXAMPLE.splitlines(keepends=True)
-                    if "master4" in line or "master5" in line)
+MASTER3, MASTER4, MASTER5 = [line for line in EXAMPLE.splitlines(keepends=True)
+                             if 'name = "master' in line][2:]
 
 
 def run_init(directory, text, **encoding):
@@ -96,9 +96,11 @@ def test_windows_encoding_and_host_case_change_nothing(tmp_path):
 
 @pytest.mark.parametrize("old_text, new_text, expected_error", [
     ("[[chunkservers]]\ndisks", '[[chunkservers]]\nracks = ["rack1"]\ndisks', "in only 2"),
-    ('host = "store21"', 'host = "store12"', "both in rack rack1"),
-    (MASTER5, "", "found 4 masters"),
-    (MASTER4 + MASTER5, "", "use 5 masters"),
+    (MASTER3 + MASTER4 + MASTER5, "", "found 2 masters"),
+    (MASTER3 + MASTER4 + MASTER5, MASTER3.replace("store31", "store12"),
+     "2 of 3 masters would be in rack rack1"),
+    (MASTER5, '{ name = "master5", host = "store11", port = 7001, data_directory = "/other" },\n',
+     "both on host store11"),
     ('"store22"', '"STORE12"', "store12 is already in rack rack1"),
     ('"store22"', '"127.0.0.1"', "loopback"),
     ('"store22"', '"store22:7100"', "without a port"),
@@ -125,6 +127,20 @@ def test_unsafe_topology_is_refused(tmp_path, old_text, new_text, expected_error
 
     assert result.returncode == 1 and expected_error in result.stderr.decode()
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize("further_masters, expects_warning", [
+    ("", True),
+    (MASTER4, False),
+    (MASTER4.replace("store41", "store12"), True),
+    ("".join(MASTER4.replace("master4", f"extra{rack}").replace("store41", f"store{rack}2")
+             for rack in (1, 2, 3)), False),
+], ids=["3_in_3_racks", "4_in_4_racks", "4_in_3_racks", "6_in_3_racks"])
+def test_group_that_a_rack_loss_can_stop_gets_a_warning(tmp_path, further_masters, expects_warning):
+    result = run_init(tmp_path, EXAMPLE.replace(MASTER4 + MASTER5, further_masters))
+
+    assert result.returncode == 0, result.stderr.decode()
+    assert (b"until that rack returns" in result.stderr) == expects_warning
 
 
 @pytest.mark.parametrize("new_topology, expected_error", [

@@ -30,6 +30,8 @@ def test_default_cluster_has_five_racks(cluster):
 @pytest.mark.parametrize("option, expected_text", [
     ("--racks=2", "at least 3"),
     ("--chunkservers-per-rack=0", "1 chunkserver per rack"),
+    ("--masters=2", "3 to 9"),
+    ("--masters=10", "3 to 9"),
     ("--racks=100000", "1000"),
     ("--chunk-size=4KiB", "1MiB"),
     ("--set=scrub.perod=1d", "scrub.perod"),

@@ -347,14 +347,19 @@ void FaultInjector::RollBackAcceptor() {
     if (node.is_master && !node.is_retired && &node != &acceptor) others.push_back(&node);
   }
   std::rotate(others.begin(), others.begin() + random_.GetBelow(others.size()), others.end());
-  StopServer(*others[0], /*cut_power=*/true);
-  StopServer(*others[1], /*cut_power=*/true);
+  // Leaves a bare majority, which needs `acceptor` for each commit.
+  const size_t master_count = cluster_.GetOptions().master_count;
+  others.resize(master_count - 1);
+  while (others.size() > master_count / 2) {
+    StopServer(*others.front(), /*cut_power=*/true);
+    others.erase(others.begin());
+  }
   ScheduleRecovery([this, &acceptor, others, image = acceptor.disks.front()->SaveImage()] {
     if (next_fault_time_ == kNoDeadline) return;
     spdlog::info("fault: stored data: name={} old image restored", acceptor.GetName());
     duration_ = random_.GetDuration(0s, options_.max_duration);
-    for (ServerNode* node : {others[2], others[3], &acceptor})
-      StopServer(*node, /*cut_power=*/true);
+    for (ServerNode* node : others) StopServer(*node, /*cut_power=*/true);
+    StopServer(acceptor, /*cut_power=*/true);
     acceptor.disks.front()->RestoreImage(image);
     StartServer(acceptor);
   });

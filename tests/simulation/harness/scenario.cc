@@ -125,14 +125,16 @@ Scenario DrawScenario(uint64_t seed) {
 }
 
 Scenario DrawThreeMasterScenario(uint64_t seed) {
-  using enum FaultKind;
   Scenario scenario = DrawScenario(seed);
   scenario.cluster.master_count = 3;
-  const bool may_lose_rack = seed % 2 == 0;
-  std::erase_if(scenario.faults.kinds, [&](FaultKind kind) {
-    return kind == kRestoreOldDisk || kind == kRollBackAcceptor ||
-           (may_lose_rack ? kind == kDamageFile || kind == kWipeDisk : kind == kLoseRack);
-  });
+  std::erase(scenario.faults.kinds, FaultKind::kLoseRack);
+  return scenario;
+}
+
+Scenario DrawEvenMasterScenario(uint64_t seed) {
+  Scenario scenario = DrawScenario(seed);
+  scenario.cluster.masters_per_rack = 1 + seed % 2;
+  scenario.cluster.master_count = 2 * scenario.cluster.masters_per_rack + 2;
   return scenario;
 }
 

@@ -51,9 +51,11 @@ struct Scenario {
 // Returns a scenario with random settings and a random subset of the fault kinds.
 Scenario DrawScenario(uint64_t seed);
 
-// Like DrawScenario(). Three masters tolerate no old disk, and either a lost rack or a damaged
-// disk.
+// Like DrawScenario(), without a lost rack, for which three restarted masters would wait.
 Scenario DrawThreeMasterScenario(uint64_t seed);
+
+// Like DrawScenario(), with four masters in four racks or, for an odd `seed`, six in three.
+Scenario DrawEvenMasterScenario(uint64_t seed);
 
 // Like DrawScenario(), with `ends_with_rollback` and constant members.
 Scenario DrawRollbackScenario(uint64_t seed);

@@ -20,8 +20,9 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions option
     : options_(options), keys_(*ClusterKeys::Create({std::string(32, 'k')})), world_(seed) {
   world_.GetNetwork().GetConditions() = options_.network;
   for (size_t index = 0; index < options_.master_count; ++index) {
-    configured_masters_.push_back(
-        &AddNode(absl::StrFormat("master%d", index), GetRackName(index), /*is_master=*/true));
+    configured_masters_.push_back(&AddNode(absl::StrFormat("master%d", index),
+                                           GetRackName(index / options_.masters_per_rack),
+                                           /*is_master=*/true));
   }
   for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
     for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {

@@ -18,6 +18,7 @@ namespace rackfs {
 // The defaults scale chunks and timeouts down, so that a minute covers repair and deletion.
 struct SimulatedClusterOptions {
   size_t master_count = 5;
+  size_t masters_per_rack = 1;
   size_t rack_count = 5;
   size_t chunkservers_per_rack = 2;
   size_t disks_per_chunkserver = 1;

@@ -10,7 +10,7 @@ namespace rackfs {
 class BackupClockTest : public RestoreTest {
  protected:
   BackupClockTest() {
-    options_.master_count = 3;
+    options_.master_count = 4;
     options_.master.paxos.snapshot_log_bytes = 32 * kKiB;
   }
 
@@ -18,7 +18,7 @@ class BackupClockTest : public RestoreTest {
   void RunWithFastClock(const std::function<void()>& operation) {
     const Nodes masters = SelectNodes("master");
     masters[0]->host->ShiftWallClock(2h);
-    RestartMasters({masters[0], masters[1]});
+    RestartMasters({masters[0], masters[1], masters[2]});
     operation();
     masters[0]->host->ShiftWallClock(-2h);
     RestartMasters(masters);

@@ -32,8 +32,8 @@ class WrongClockTest : public ControlTest {
   const Duration offset_ = 2 * options_.master.trash_lifetime;
 };
 
-TEST_F(WrongClockTest, OneSlowClockOfTwoDoesNotShortenTrashLifetime) {
-  options_.master_count = 3;
+TEST_F(WrongClockTest, OneSlowClockOfThreeDoesNotShortenTrashLifetime) {
+  options_.master_count = 4;
   StartCluster(1);
   RestartWithWrongClocks(1, -offset_);
   ASSERT_OK(RemoveFile());
@@ -97,7 +97,7 @@ TEST_F(WrongClockTest, LastSampleOfAStoppedMasterDoesNotEndRetentionLock) {
 }
 
 TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) {
-  options_.master_count = 3;
+  options_.master_count = 4;
   StartCluster(1);
   RestartWithWrongClocks(0, {});
   const Nodes masters = SelectNodes("master");
@@ -112,7 +112,7 @@ TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) 
 }
 
 TEST_F(WrongClockTest, SlowClockAtTheStartDoesNotReviveExpiredTokens) {
-  options_.master_count = 3;
+  options_.master_count = 4;
   options_.master.token_lifetime = 5s;
   StartCluster(1);
   const AccessKey key = client_.RunTask(client_.core->CreateAccessKey("admin")).value();

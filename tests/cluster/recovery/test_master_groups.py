@@ -1,0 +1,50 @@
+"""A power cut with a lost rack and one old disk, for each size of the master group."""
+
+import shutil
+
+import pytest
+
+from local_cluster import wait_until
+
+
+def kill_nodes(cluster, **fields):
+    cluster.signal_nodes(**fields)
+    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes(**fields)))
+
+
+def lose_commit_on_one_disk(cluster):
+    """Stops the cluster with /acknowledged on no master of rack1, and not on master2."""
+    [faulty] = cluster.get_nodes(name="master2")
+    with cluster.pause_nodes(name=faulty.name):
+        shutil.copytree(faulty.data_directory, cluster.directory / "old_disk")
+    kill_nodes(cluster, rack="rack1", role="master")
+    cluster.run_command("mkdir", "/acknowledged")
+    kill_nodes(cluster)
+    shutil.rmtree(faulty.data_directory)
+    (cluster.directory / "old_disk").rename(faulty.data_directory)
+
+
+@pytest.mark.parametrize("rack_count, master_count", [(3, 6), (4, 4)])
+def test_default_group_restarts_without_a_rack_and_keeps_the_commit(cluster, rack_count,
+                                                                    master_count):
+    cluster.run_command("cluster", "up", cluster.directory, "--racks", rack_count,
+                        "--chunkservers-per-rack=1")
+    assert len(cluster.get_nodes(role="master")) == master_count
+    assert b"Too few masters" not in cluster.run_command("status")
+    lose_commit_on_one_disk(cluster)
+
+    cluster.start_nodes("--except-rack=rack3")
+
+    assert cluster.list_names("/") == ["acknowledged"]
+
+
+def test_three_masters_wait_for_the_lost_rack_and_keep_the_commit(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--masters=3")
+    lose_commit_on_one_disk(cluster)
+
+    cluster.try_command("cluster", "up", cluster.directory, "--except-rack=rack3", "--timeout=3s")
+
+    assert cluster.try_command("ls", "/", "--timeout=1s").returncode != 0
+    cluster.start_nodes()
+    assert cluster.list_names("/") == ["acknowledged"]
+    assert b"Too few masters" in cluster.run_command("status")
