@@ -50,14 +50,15 @@ TEST(PaxosGroupSizeTest, GroupsOfEverySizeStartEmptyAndSurviveAPowerCut) {
   }
 }
 
-TEST(PaxosGroupSizeTest, ThreeMastersRestartWithTwo) {
-  SimulatedGroup group(3);
+TEST(PaxosGroupSizeTest, FourMastersRestartWithThree) {
+  SimulatedGroup group(4);
   group.StartAll();
   group.CommitCommands(3);
   ASSERT_TRUE(group.WaitUntilConverged());
   for (SimulatedMaster& master : group.GetMasters()) master.host.CutPower();
   group.Start(group.GetMasters()[0]);
   group.Start(group.GetMasters()[2]);
+  group.Start(group.GetMasters()[3]);
   EXPECT_EQ(group.Propose(group.WaitForLeader(), "command"), absl::StatusOr<std::string>("4"));
 }
 

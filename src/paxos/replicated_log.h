@@ -57,6 +57,8 @@ struct MemberStatus {
   bool is_lagging = false;
   // It holds a chosen entry that the leader lacks, so the group has been rolled back.
   bool has_lost_commits = false;
+  // A recovery from this master keeps at least the entries up to this index.
+  LogIndex stored_commit_index = 0;
 
   bool IsUpToDate() const { return is_recovered && !is_lagging; }
 };

@@ -106,20 +106,6 @@ def test_rollback_to_before_the_first_registration_is_detected(measure_scenario)
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_recovery_applies_no_refused_request(measure_scenario):
-    applied_count = measure_scenario("RecoveryFromALeaderThatMissedARefusal", "applied_count")
-    check_promise(applied_count == 0, "the recovery applied a rename that had been refused")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-@pytest.mark.parametrize("trigger", ["AnAppend", "AnOverwriteAtLevel2", "ThePublicationOfAnUpload",
-                                     "ThePurgeOfASharedChunk", "AllReplicasHaveMoved"])
-def test_recovery_finds_the_bytes_of_an_unchosen_commit(measure_scenario, trigger):
-    lost_count = measure_scenario(f"RecoveryAfter{trigger}", "lost_count")
-    check_promise(lost_count == 0, "an acknowledged file is unreadable after the recovery")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_orphan_is_deleted_while_a_master_is_down(measure_scenario):
     orphan_count = measure_scenario("OrphanAtAFailover", "orphan_count")
     check_promise(orphan_count == 0, "the replica of a purged chunk remains after 5 minutes")

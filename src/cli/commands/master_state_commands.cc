@@ -11,11 +11,13 @@
 #include "cli/commands/commands.h"
 #include "cli/exit_status.h"
 #include "cli/node/data_directories.h"
+#include "cli/node/node_runner.h"
 #include "cli/node/node_setup.h"
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "master/survivor_suffix.h"
 #include "metadata/lineage.h"
 #include "paxos/backup/backup.h"
 #include "protocol/master_methods.h"
@@ -78,10 +80,17 @@ class MasterStateTool {
                                            metadata::BuildRestoreCommand, min_restore_epoch));
   }
 
-  absl::Status RecoverFromSurvivor(bool allow_damage, uint64_t min_restore_epoch) {
+  absl::Status RecoverFromSurvivor(bool allow_damage, std::optional<SuffixPolicy> policy,
+                                   uint64_t min_restore_epoch) {
     RETURN_IF_ERROR(CheckMasterDirectory(data_directory_));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
+    // Each chunkserver needs a connection.
+    RaiseDescriptorLimit();
+    const auto choose_policy = [&] {
+      return ChooseSuffixPolicy(runtime_, rpc_client_, *disk, options_);
+    };
     return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage,
+                                             policy ? SuffixChoice(*policy) : choose_policy,
                                              metadata::BuildRestoreCommand, min_restore_epoch));
   }
 
@@ -93,6 +102,7 @@ class MasterStateTool {
     const Json report = {{"ballot_round", std::to_string(state.last_ballot.round)},
                          {"ballot_boot_id", FormatIdentifier(state.last_ballot.boot_id)},
                          {"last_log_index", state.last_log_index},
+                         {"commit_log_index", state.commit_log_index},
                          {"is_damaged", state.is_damaged}};
     is_json ? PrintJson(report) : PrintFields(report);
     return absl::OkStatus();
@@ -204,6 +214,15 @@ const std::optional<uint64_t>& AddMinEpochOption(Command& command) {
                                 "Give up a later restore; `accept-restore` names the value");
 }
 
+absl::StatusOr<std::optional<SuffixPolicy>> ParseSuffixPolicy(
+    const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  if (*text == "keep") return SuffixPolicy::kKeep;
+  if (*text == "discard") return SuffixPolicy::kDiscard;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("--uncommitted: expected keep or discard, got \"%s\"", *text));
+}
+
 void SetToolAction(Command& command, std::function<absl::Status(MasterStateTool&)> action) {
   const auto& config_path = command.AddConfigOption("Configuration file of a master; required");
   command.SetAction([&config_path, action = std::move(action)]() -> absl::Status {
@@ -237,8 +256,12 @@ void AddMasterStateCommands(Command& root) {
   Command& recover = group.AddCommand("recover", "Begin a new master group from one survivor");
   const auto& allow_damage = recover.AddFlag("--allow-damage", "Use the intact part of the state");
   const auto& min_survivor_epoch = AddMinEpochOption(recover);
-  SetToolAction(recover, [&](auto& tool) {
-    return tool.RecoverFromSurvivor(allow_damage, min_survivor_epoch.value_or(0));
+  const auto& policy_text =
+      recover.AddOption("--uncommitted", "keep|discard",
+                        "Log entries after the commit index (default: ask the chunkservers)");
+  SetToolAction(recover, [&](MasterStateTool& tool) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::optional<SuffixPolicy> policy, ParseSuffixPolicy(policy_text));
+    return tool.RecoverFromSurvivor(allow_damage, policy, min_survivor_epoch.value_or(0));
   });
 }
 

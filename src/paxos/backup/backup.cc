@@ -315,6 +315,11 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
   co_return restore_epoch;
 }
 
+MasterDirectoryInfo DescribeState(const AcceptorState& state) {
+  const LogPosition last = state.log.GetLastPosition();
+  return {last.ballot, last.index, state.commit_index, state.integrity == wire::INTEGRITY_DAMAGED};
+}
+
 }  // namespace
 }  // namespace paxos
 
@@ -380,9 +385,25 @@ Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtim
   CO_ASSIGN_OR_RETURN(
       const paxos::StoredState state,
       co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id, options.name));
-  const paxos::LogPosition last = state.acceptor.log.GetLastPosition();
-  co_return MasterDirectoryInfo{last.ballot, last.index,
-                                state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED};
+  co_return paxos::DescribeState(state.acceptor);
+}
+
+Task<absl::StatusOr<MasterDirectoryInfo>> LoadCommittedState(Runtime& runtime, Disk& disk,
+                                                             PaxosOptions options,
+                                                             StateMachine& state_machine) {
+  CO_ASSIGN_OR_RETURN(const paxos::StoredState state,
+                      co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id,
+                                                         options.name, &state_machine));
+  LogIndex index = 0;
+  if (state.snapshot) {
+    state.snapshot_loader->Install();
+    index = state.snapshot->last.index;
+  }
+  while (index < state.acceptor.commit_index) {
+    const paxos::LogEntry& entry = state.acceptor.log.GetEntry(++index);
+    if (!entry.is_control) state_machine.Apply(index, entry.bytes);
+  }
+  co_return paxos::DescribeState(state.acceptor);
 }
 
 Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_disk,
@@ -427,18 +448,29 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
 
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
                                                    PaxosOptions options, bool allow_damage,
+                                                   SuffixChoice suffix_choice,
                                                    RestoreCommandBuilder build_command,
                                                    uint64_t min_restore_epoch) {
   CO_RETURN_IF_ERROR(paxos::ValidateNewGroup(options, min_restore_epoch));
   CO_ASSIGN_OR_RETURN(
       paxos::StoredState state,
       co_await paxos::SalvageStoredState(runtime, disk, options.cluster_id, options.name));
-  const LogIndex last_index = state.acceptor.log.GetLastIndex();
+  paxos::MemoryLog& log = state.acceptor.log;
+  const LogIndex last_index = log.GetLastIndex();
   if (state.acceptor.integrity == paxos::wire::INTEGRITY_DAMAGED && !allow_damage) {
     co_return absl::DataLossError(absl::StrFormat(
         "master state is damaged: name=%s last_valid_log_index=%d", options.name, last_index));
   }
-  if (last_index == 0) {
+  if (last_index > state.acceptor.commit_index) {
+    if (const auto* choose_policy = std::get_if<SuffixPolicyChooser>(&suffix_choice)) {
+      CO_ASSIGN_OR_RETURN(suffix_choice, co_await (*choose_policy)());
+    }
+    // The new epoch's record then conflicts with the suffix, so its replay removes the suffix.
+    if (std::get<SuffixPolicy>(suffix_choice) == SuffixPolicy::kDiscard) {
+      log.Reset(log.GetPosition(state.acceptor.commit_index), {});
+    }
+  }
+  if (log.GetLastIndex() == 0) {
     co_return absl::FailedPreconditionError(
         absl::StrFormat("data directory holds no master state: name=%s", options.name));
   }

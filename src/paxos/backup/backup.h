@@ -5,10 +5,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 #include "paxos/paxos_options.h"
 #include "paxos/state_lineage.h"
+#include "paxos/state_machine.h"
 #include "rpc/rpc_client.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -57,6 +59,8 @@ struct MasterDirectoryInfo {
   // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.
   Ballot last_ballot;
   LogIndex last_log_index = 0;
+  // The entries after this one may or may not have been chosen.
+  LogIndex commit_log_index = 0;
   // The values above describe only the part before the damage.
   bool is_damaged = false;
 };
@@ -64,6 +68,11 @@ struct MasterDirectoryInfo {
 // Verifies the directory of the stopped master `options.name`.
 Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtime, Disk& disk,
                                                                  PaxosOptions options);
+
+// Like InspectMasterDirectory(), and brings the empty `state_machine` to `commit_log_index`.
+Task<absl::StatusOr<MasterDirectoryInfo>> LoadCommittedState(Runtime& runtime, Disk& disk,
+                                                             PaxosOptions options,
+                                                             StateMachine& state_machine);
 
 // A restore makes `disk`, the directory of the stopped master `options.name`, the seed of a new
 // group with the members `options.initial_members`, and returns the new Leadership::restore_epoch.
@@ -79,10 +88,18 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
                                                  RestoreCommandBuilder build_command = nullptr,
                                                  uint64_t min_restore_epoch = 0);
 
-// Restores from the state that `disk` holds, including entries that were not yet chosen. Returns
-// DataLoss if it is damaged, unless `allow_damage` is set, and FailedPrecondition if it is empty.
+// What a restore does with the entries after the commit index of a survivor.
+enum class SuffixPolicy : uint8_t { kKeep, kDiscard };
+
+// A policy, or a function that is called for it if the survivor is usable and has such entries.
+using SuffixPolicyChooser = std::function<Task<absl::StatusOr<SuffixPolicy>>()>;
+using SuffixChoice = std::variant<SuffixPolicy, SuffixPolicyChooser>;
+
+// Restores from the state that `disk` holds. Returns DataLoss if it is damaged, unless
+// `allow_damage` is set, and FailedPrecondition if it is empty.
 Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
                                                    PaxosOptions options, bool allow_damage,
+                                                   SuffixChoice suffix_choice,
                                                    RestoreCommandBuilder build_command = nullptr,
                                                    uint64_t min_restore_epoch = 0);
 

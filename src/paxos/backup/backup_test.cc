@@ -51,9 +51,10 @@ class BackupTest : public GroupTest {
     });
   }
 
-  absl::StatusOr<uint64_t> RestoreSurvivor(SimulatedMaster& master, bool allow_damage) {
+  absl::StatusOr<uint64_t> RestoreSurvivor(SimulatedMaster& master, bool allow_damage,
+                                           SuffixPolicy policy = SuffixPolicy::kKeep) {
     return RunOffline(master, [&](Runtime& runtime, Disk& disk, const PaxosOptions& options) {
-      return RestoreFromSurvivor(runtime, disk, options, allow_damage);
+      return RestoreFromSurvivor(runtime, disk, options, allow_damage, policy);
     });
   }
 
@@ -222,6 +223,26 @@ TEST_F(BackupTest, SurvivorSeedsNewGroupThatOldMastersCannotJoin) {
   ASSERT_TRUE(group_.WaitUntilConverged());
   EXPECT_EQ(GetLeaderCommandCount(), 6U);
   EXPECT_FALSE(masters_[2].node->GetLeader().has_value());
+}
+
+TEST_F(BackupTest, DiscardedSuffixLeavesTheCommandsThatAnIdleSurvivorHadApplied) {
+  settings_.snapshot_log_bytes = 16 * kKiB;
+  StartGroup(300);
+  world_.RunFor(1s);
+  SimulatedMaster& survivor = group_.WaitForLeader();
+  for (SimulatedMaster* follower : group_.GetFollowers()) follower->host.CutPower();
+  ASSERT_FALSE(group_.Propose(survivor, "unchosen").ok());
+  CutAllPower();
+  group_.GetOptions().initial_members = {survivor.member};
+  const SimulatedDisk::Image image = survivor.disk.SaveImage();
+  for (const auto& [policy, expected_count] :
+       {std::pair(SuffixPolicy::kDiscard, 300U), std::pair(SuffixPolicy::kKeep, 301U)}) {
+    survivor.disk.RestoreImage(image);
+    ASSERT_OK(RestoreSurvivor(survivor, /*allow_damage=*/false, policy));
+    group_.Start(survivor);
+    EXPECT_EQ(GetLeaderCommandCount(), expected_count);
+    CutAllPower();
+  }
 }
 
 TEST_F(BackupTest, DamagedSurvivorNeedsExplicitPermission) {

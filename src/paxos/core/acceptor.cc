@@ -106,6 +106,7 @@ void Acceptor::CompleteAcceptReply(Ballot ballot, wire::ConsensusReply& reply) c
   reply.set_has_lost_commits(HasLostCommits());
   reply.set_is_recovering(!is_recovered_ && recovery_ballot_ == ballot);
   reply.set_matched_index(reply.is_granted() ? std::min(matched_index_, durable_index_) : 0);
+  reply.set_stored_commit_index(std::min(reply.matched_index(), stored_commit_index_));
 }
 
 void Acceptor::LearnCommitIndex(LogIndex index) {
@@ -163,6 +164,7 @@ wire::LogRecord Acceptor::BeginWrite() {
 void Acceptor::CompleteWrite() {
   durable_version_ = written_version_;
   durable_index_ = written_index_;
+  stored_commit_index_ = written_commit_index_;
   UpdateRecovery();
 }
 
@@ -204,8 +206,10 @@ void Acceptor::UpdateRecovery() {
       std::min(matched_index_, durable_index_) < log.GetLastBallotIndex()) {
     return;
   }
-  is_recovered_ = true;
+  // A recovered master counts as fault-free, so a power cut must not make it empty or damaged
+  // again.
   SetIntact();
+  is_recovered_ = IsPromiseDurable();
 }
 
 }  // namespace rackfs::paxos

@@ -33,6 +33,7 @@ class Acceptor {
   Ballot GetPromisedBallot() const { return state_.promised_ballot; }
   LogIndex GetCommitIndex() const { return state_.commit_index; }
   LogIndex GetDurableIndex() const { return durable_index_; }
+  LogIndex GetStoredCommitIndex() const { return stored_commit_index_; }
   // The log equals that of the promised ballot's leader up to this index.
   LogIndex GetMatchedIndex() const { return matched_index_; }
   uint64_t GetBootId() const { return boot_id_; }
@@ -117,6 +118,7 @@ class Acceptor {
   LogIndex written_index_;
   LogIndex durable_index_;
   LogIndex written_commit_index_ = 0;
+  LogIndex stored_commit_index_ = 0;
   bool is_write_requested_ = false;
 };
 

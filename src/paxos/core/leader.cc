@@ -135,7 +135,11 @@ void Leader::UpdateAgreedDigest(const wire::StateDigest& own_digest) {
 
 MemberStatus Leader::GetMemberStatus(const Member& member) const {
   if (member.name == self_.name) {
-    return {member, true, acceptor_.IsRecovered(), acceptor_.GetDurableIndex()};
+    return {.member = member,
+            .is_reachable = true,
+            .is_recovered = acceptor_.IsRecovered(),
+            .durable_log_index = acceptor_.GetDurableIndex(),
+            .stored_commit_index = acceptor_.GetStoredCommitIndex()};
   }
   const auto position = peers_.find(member.name);
   if (position == peers_.end()) return {member};
@@ -145,7 +149,8 @@ MemberStatus Leader::GetMemberStatus(const Member& member) const {
           .is_recovered = peer.is_recovered && !peer.is_status_stale,
           .durable_log_index = peer.matched_index,
           .is_lagging = peer.is_lagging,
-          .has_lost_commits = peer.has_lost_commits && IsReachable(peer)};
+          .has_lost_commits = peer.has_lost_commits && IsReachable(peer),
+          .stored_commit_index = peer.stored_commit_index};
 }
 
 bool Leader::HasPeerBehind(LogIndex index, bool includes_unreachable) const {
@@ -242,7 +247,9 @@ void Leader::UpdateProgress(Peer& peer, const wire::ConsensusReply& reply) {
     peer.boot_id = reply.boot_id();
     peer.is_recovered = false;
     peer.matched_index = 0;
+    peer.stored_commit_index = 0;
   }
+  peer.stored_commit_index = std::max(peer.stored_commit_index, reply.stored_commit_index());
   peer.is_recovered |= reply.is_recovered();
   peer.matched_index = std::max(peer.matched_index, reply.matched_index());
   peer.reply_tick = tick_;

@@ -76,6 +76,7 @@ class Leader {
     // The latest call failed or was refused, so the peer may have restarted since its last reply.
     bool is_status_stale = false;
     LogIndex matched_index = 0;
+    LogIndex stored_commit_index = 0;
     std::optional<uint64_t> reply_tick;
     // The last reply from a boot that is recovered or recovering.
     uint64_t support_tick = 0;

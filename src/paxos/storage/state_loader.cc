@@ -339,13 +339,14 @@ Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
 }
 
 Task<absl::StatusOr<StoredState>> SalvageStoredState(Runtime& runtime, Disk& disk,
-                                                     std::string cluster_id, std::string name) {
-  CO_ASSIGN_OR_RETURN(
-      StoredState state,
-      co_await LoadStoredState(runtime, disk, std::move(cluster_id), std::move(name), nullptr));
+                                                     std::string cluster_id, std::string name,
+                                                     StateMachine* state_machine) {
+  CO_ASSIGN_OR_RETURN(StoredState state,
+                      co_await LoadStoredState(runtime, disk, std::move(cluster_id),
+                                               std::move(name), state_machine));
   if (state.acceptor.integrity != wire::INTEGRITY_DAMAGED) co_return state;
   CO_ASSIGN_OR_RETURN(Manifest manifest, co_await RebuildManifest(runtime, disk, state.manifest));
-  StateLoader loader(runtime, disk, nullptr);
+  StateLoader loader(runtime, disk, state_machine);
   CO_ASSIGN_OR_RETURN(StoredState rebuilt_state,
                       co_await loader.LoadRebuiltManifest(std::move(manifest)));
   if (rebuilt_state.acceptor.log.GetLastPosition() > state.acceptor.log.GetLastPosition()) {

@@ -35,6 +35,7 @@ Task<absl::StatusOr<StoredState>> LoadStoredState(Runtime& runtime, Disk& disk,
 // Like LoadStoredState(), but a damaged state is extended with the files that the manifest does not
 // name. For the operator's recovery, which has no peer to fetch from.
 Task<absl::StatusOr<StoredState>> SalvageStoredState(Runtime& runtime, Disk& disk,
-                                                     std::string cluster_id, std::string name);
+                                                     std::string cluster_id, std::string name,
+                                                     StateMachine* state_machine = nullptr);
 
 }  // namespace rackfs::paxos

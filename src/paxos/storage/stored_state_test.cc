@@ -38,7 +38,8 @@ class StoredStateTest : public GroupTest {
     group_.GetOptions().initial_members = {master.member};
     const auto epoch =
         RunOffline(master, [](Runtime& runtime, Disk& disk, const PaxosOptions& options) {
-          return RestoreFromSurvivor(runtime, disk, options, /*allow_damage=*/true);
+          return RestoreFromSurvivor(runtime, disk, options, /*allow_damage=*/true,
+                                     SuffixPolicy::kKeep);
         });
     EXPECT_OK(epoch);
     if (!epoch.ok()) return 0;

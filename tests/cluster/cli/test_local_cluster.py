@@ -129,7 +129,7 @@ def test_server_exits_cleanly_on_sigterm(cluster, role, tmp_path):
 
 def test_empty_disk_is_not_formatted_without_option(cluster):
     cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--except-rack=rack4")
-    [node] = cluster.get_nodes(rack="rack4")
+    [node] = cluster.get_nodes(rack="rack4", role="chunkserver")
     shutil.rmtree(node.data_directory)
     Path(node.data_directory).mkdir()
 

@@ -17,7 +17,8 @@ def test_recovery_frees_the_chunks_held_for_a_lost_master(cluster):
     cluster.stop_nodes()
     empty_data_directories(node for node in cluster.get_nodes(role="master")
                            if node.name != survivor.name)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     cluster.try_command("cluster", "up", cluster.directory)
     # The new masters catch up meanwhile, which ends the hold.
     time.sleep(2)

@@ -53,7 +53,8 @@ def test_keys_that_are_created_after_a_recovery_have_their_rights(cluster, tmp_p
     survivor, *others = cluster.get_nodes(role="master")
     cluster.stop_nodes()
     empty_data_directories(others)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     start_restored_cluster(cluster)
 
     cluster.run_command("team", "add", "team", "--client-config", tmp_path / "writer")
@@ -157,7 +158,8 @@ def test_one_surviving_master_recovers_cluster(cluster):
                            if node.name != survivor.name)
 
     state = cluster.get_report("master-state", "inspect", "--config", survivor.config_file)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     start_restored_cluster(cluster)
 
     assert state["last_log_index"] > 0 and not state["is_damaged"]

@@ -105,7 +105,7 @@ def test_recovery_on_a_full_disk_names_the_data_directory(cluster, create_file_s
     with filler.open("wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
         while True:
             file.write(bytes(1024))
-    command = ("master-state", "recover", "--config", survivor.config_file)
+    command = ("master-state", "recover", "--uncommitted=keep", "--config", survivor.config_file)
 
     error = cluster.get_error(*command)
 

@@ -62,7 +62,7 @@ def test_removed_server_stays_unregistered_after_a_remount(cluster, tmp_path):
 
 
 def test_disk_that_hangs_at_start_up_can_be_replaced(cluster, tmp_path):
-    cluster.start_nodes("--racks", 3, "--chunkservers-per-rack", 1, settings=SETTINGS)
+    cluster.start_nodes("--racks=3", "--masters=6", "--chunkservers-per-rack", 1, settings=SETTINGS)
     node = cluster.get_nodes(role="chunkserver")[0]
     cluster.stop_nodes()
     disk_directory = tmp_path / "second_disk"

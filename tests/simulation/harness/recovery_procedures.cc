@@ -1,6 +1,7 @@
 #include "simulation/harness/recovery_procedures.h"
 
 #include "common/status.h"
+#include "master/survivor_suffix.h"
 #include "metadata/lineage.h"
 #include "paxos/backup/backup.h"
 #include "protocol/master_methods.h"
@@ -33,12 +34,17 @@ Task<absl::Status> RunBackup(SimulatedProcess& process, RpcClient& rpc_client, P
 }
 
 // Recovers from the data directory if `backup_name` is empty.
-Task<absl::Status> SeedDirectory(Runtime& runtime, std::string directory, PaxosOptions options,
-                                 std::string backup_name, uint64_t min_restore_epoch) {
+Task<absl::Status> SeedDirectory(Runtime& runtime, RpcClient& rpc_client, std::string directory,
+                                 PaxosOptions options, std::string backup_name,
+                                 uint64_t min_restore_epoch) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
   if (backup_name.empty()) {
+    const auto choose_policy = [&] {
+      return ChooseSuffixPolicy(runtime, rpc_client, *disk, options);
+    };
     co_return (co_await RestoreFromSurvivor(runtime, *disk, options, /*allow_damage=*/false,
-                                            metadata::BuildRestoreCommand, min_restore_epoch))
+                                            choose_policy, metadata::BuildRestoreCommand,
+                                            min_restore_epoch))
         .status();
   }
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> input, runtime.OpenDisk(kBackupDirectory));
@@ -55,8 +61,10 @@ absl::Status StartNewGroup(SimulatedCluster& cluster, ServerNode& seed,
     if (&node != &seed || !backup_name.empty()) node.disks.front()->Wipe();
   }
   SimulatedProcess& process = seed.host->StartProcess();
+  auto& rpc_client =
+      process.CreateComponent<RpcClient>(process.GetRuntime(), cluster.GetServerClientOptions());
   RETURN_IF_ERROR(cluster.GetWorld().RunTask(
-      process, SeedDirectory(process.GetRuntime(), seed.disk_directories.front(),
+      process, SeedDirectory(process.GetRuntime(), rpc_client, seed.disk_directories.front(),
                              cluster.GetPaxosOptions(seed), backup_name, min_restore_epoch)));
   process.Kill();
   for (ServerNode& node : cluster.GetNodes()) {

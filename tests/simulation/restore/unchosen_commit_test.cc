@@ -1,4 +1,4 @@
-// A recovery applies the survivor's commits that were never chosen, and needs their bytes.
+// A recovery discards the survivor's uncommitted entries if the cluster continued without it.
 #include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
@@ -50,8 +50,134 @@ TEST_F(UnchosenCommitTest, CompactedFileIsReadableAfterARecovery) {
   GetWorld().RunFor(2min);
 
   RecoverFrom(*survivor_);
-  ASSERT_NE(get_chunk_id(), source_chunk_id);
+  ASSERT_EQ(get_chunk_id(), source_chunk_id);
   EXPECT_EQ(ReadText("/data/file"), content_.GetView().substr(0, kRemainingBytes));
+}
+
+TEST_F(UnchosenCommitTest, RecoveryAppliesNoRefusedRequest) {
+  StartCluster(1);
+  ServerNode* survivor = cluster_->FindLeader();
+  Nodes other_masters = SelectNodes("master");
+  std::erase(other_masters, survivor);
+  // Only the survivor stores the first attempt of the rename.
+  CutPower(other_masters);
+  const auto rename =
+      StartTask(client_.process->GetRuntime(), client_.core->Rename("/data/file", "/target"));
+  GetWorld().RunFor(50ms);
+  client_.process->Pause();
+  CutPower({survivor});
+  StartNodes(other_masters);
+  const ClientNode other_client = cluster_->StartClient("other-client");
+  ASSERT_OK(other_client.RunTask(other_client.core->CreateDirectory("/target")));
+  client_.process->Resume();
+  const absl::Status refusal = GetStatus(client_.RunTask(rename.TakeValue(kNoDeadline)).value());
+  ASSERT_TRUE(absl::IsAlreadyExists(refusal)) << refusal;
+
+  RecoverFrom(*survivor);
+  ASSERT_OK(AcceptRestore());
+  const absl::Status status = client_.RunTask(client_.core->GetFileInfo("/data/file")).status();
+  EXPECT_OK(status);
+}
+
+TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAnAppend) {
+  StartWithUnchosenWrite(3);
+  ASSERT_EQ(ReadText("/file"), "old");
+  RecoverFrom(*survivor_);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(ReadText("/file"), "old");
+}
+
+TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAnOverwrite) {
+  StartWithUnchosenWrite(0);
+  Nodes nodes = SelectNodes("");
+  std::erase(nodes, survivor_);
+  CutPower(nodes);
+  StartNodes(nodes);
+  GetWorld().RunFor(1min);
+  ASSERT_EQ(ReadText("/file"), "old");
+  RecoverFrom(*survivor_);
+  EXPECT_EQ(ReadText("/file"), "old");
+}
+
+TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterThePublicationOfAnUpload) {
+  StartCluster(1);
+  const auto get_file_id = [&] {
+    return client_.RunTask(client_.core->GetFileInfo("/data/file")).value().file_id;
+  };
+  const uint64_t old_file_id = get_file_id();
+  const auto writer = client_.core->CreateFile({.path = "/data/file", .overwrite = true});
+  ASSERT_OK(client_.RunTask(writer->Write(content_)));
+  ASSERT_OK(client_.RunTask(writer->Flush()));
+  // The followers must confirm the query that precedes the publication, but store no entry.
+  survivor_ = cluster_->FindLeader();
+  const Nodes followers = SelectOtherMasters();
+  for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = true;
+  StartTask(client_.process->GetRuntime(), writer->Close({}));
+  GetWorld().RunFor(100ms);
+  StopFollowers();
+  for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = false;
+  ContinueWithoutSurvivor();
+  ASSERT_EQ(get_file_id(), old_file_id);
+  RecoverFrom(*survivor_);
+  ASSERT_EQ(get_file_id(), old_file_id);
+  EXPECT_TRUE(ReadText("/data/file") == content_.GetView());
+}
+
+TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterThePurgeOfASharedChunk) {
+  StartCluster(1);
+  ASSERT_OK(WriteText("/purged", "text"));
+  StoreUnchosenWrite("/data/file", 0);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/purged", {.purge = true})));
+  GetWorld().RunFor(2min);
+  RecoverFrom(*survivor_);
+  EXPECT_OK(client_.RunTask(client_.core->ReadFile("/data/file")));
+}
+
+TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAllReplicasHaveMoved) {
+  StartWithUnchosenWrite(0);
+  const FileLayout layout = client_.RunTask(client_.core->LocateFile("/file")).value();
+  for (const auto& replica : layout.extents.front().replicas) ASSERT_OK(Drain(replica.server_name));
+  GetWorld().RunFor(3min);
+  RecoverFrom(*survivor_);
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(1min);
+  EXPECT_OK(client_.RunTask(client_.core->ReadFile("/file")));
+}
+
+TEST_F(UnchosenCommitTest, AcknowledgedSuffixIsKeptOnceAServerQuorumShowsNoLaterLeader) {
+  StartCluster(1);
+  survivor_ = cluster_->FindLeader();
+  ServerNode& follower = *SelectOtherMasters().front();
+  // Each commit now needs `follower`, which stores the commit index only with its next record.
+  CutPower({SelectOtherMasters()[1], SelectOtherMasters()[2]});
+  ASSERT_OK(WriteText("/file", "acknowledged"));
+  CutPower(SelectNodes(""));
+  StartNodes(SelectNodes("chunkserver0"));
+  GetWorld().RunFor(2s);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RecoverMasters(*cluster_, follower)));
+
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(2s);
+  RecoverFrom(follower);
+  EXPECT_EQ(ReadText("/file"), "acknowledged");
+}
+
+TEST_F(UnchosenCommitTest, FormattedServersAndStampsOfALaterRestoreDecideNothing) {
+  StartWithUnchosenWrite(0);
+  const SimulatedDisk::Image image = survivor_->disks.front()->SaveImage();
+  RecoverFrom(*cluster_->FindLeader());
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(20s);
+  CutPower({survivor_});
+  survivor_->disks.front()->RestoreImage(image);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RecoverMasters(*cluster_, *survivor_)));
+
+  CutPower(SelectNodes());
+  for (ServerNode* node : SelectNodes()) node->disks.front()->Wipe();
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(2s);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RecoverMasters(*cluster_, *survivor_)));
 }
 
 }  // namespace

@@ -1,0 +1,87 @@
+#include "master/survivor_suffix.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/status.h"
+#include "master/restore/server_quorum.h"
+#include "metadata/metadata_state.h"
+#include "paxos/protocol.h"
+#include "protocol/chunkserver_methods.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+constexpr size_t kMaxConcurrentCalls = 256;
+
+enum class StampEvidence : uint8_t { kUnknown, kNoLaterBallot, kLaterBallot };
+
+StampEvidence ClassifyStamp(const proto::LeaderStamp& stamp, uint64_t history_id,
+                            Ballot last_ballot) {
+  // A formatted server has no stamp, and that of a later restore has overwritten the relevant one.
+  const Ballot ballot = {stamp.ballot_round(), stamp.ballot_boot_id()};
+  if (stamp.history_id() != history_id ||
+      paxos::GetRestoreEpoch(ballot) > paxos::GetRestoreEpoch(last_ballot)) {
+    return StampEvidence::kUnknown;
+  }
+  return ballot > last_ballot ? StampEvidence::kLaterBallot : StampEvidence::kNoLaterBallot;
+}
+
+// Leaves `stamp` empty unless `server` answers. Reference parameters must outlive the call.
+Task<> FetchStamp(Runtime& runtime, RpcClient& rpc_client, const ServerRecord& server,
+                  proto::LeaderStamp& stamp) {
+  const auto reply = co_await rpc_client.Call(kGetRegistrationMethod, server.address, {},
+                                              {.deadline = runtime.GetTime() + kCallTimeout});
+  if (reply.ok() && reply->header.name() == server.name) stamp = reply->header.highest_stamp();
+}
+
+// Returns one stamp for each index of `servers`, which must outlive the call.
+Task<std::vector<proto::LeaderStamp>> FetchStamps(Runtime& runtime, RpcClient& rpc_client,
+                                                  const ServerTable& servers) {
+  std::vector<proto::LeaderStamp> stamps(servers.GetServerCount());
+  TaskGroup calls(runtime);
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    if (servers.GetServer(index).is_removed) continue;
+    co_await calls.WaitForCapacity(kMaxConcurrentCalls);
+    calls.Spawn(FetchStamp(runtime, rpc_client, servers.GetServer(index), stamps[index]));
+  }
+  co_await calls.Join();
+  co_return stamps;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<SuffixPolicy>> ChooseSuffixPolicy(Runtime& runtime, RpcClient& rpc_client,
+                                                      Disk& disk, PaxosOptions options) {
+  MetadataState state;
+  CO_ASSIGN_OR_RETURN(const MasterDirectoryInfo info,
+                      co_await LoadCommittedState(runtime, disk, std::move(options), state));
+  const uint64_t entry_count = info.last_log_index - info.commit_log_index;
+  const ClusterState& cluster = state.GetClusterState();
+  const auto stamps = co_await FetchStamps(runtime, rpc_client, cluster.GetServers());
+  const auto get_evidence = [&](const proto::LeaderStamp& stamp) {
+    return ClassifyStamp(stamp, cluster.GetHistoryId(), info.last_ballot);
+  };
+  if (std::ranges::count(stamps, StampEvidence::kLaterBallot, get_evidence) > 0) {
+    spdlog::warn(
+        "the cluster continued without this master, so its uncommitted log entries are discarded: "
+        "entry_count={}",
+        entry_count);
+    co_return SuffixPolicy::kDiscard;
+  }
+  if (IsServerQuorum(cluster.GetServers(), [&](ServerIndex index) {
+        return get_evidence(stamps[index]) == StampEvidence::kNoLaterBallot;
+      })) {
+    co_return SuffixPolicy::kKeep;
+  }
+  co_return absl::FailedPreconditionError(absl::StrFormat(
+      "the log ends with uncommitted entries, and too few chunkservers show whether a later leader "
+      "replaced them: entry_count=%d confirming_server_count=%d; start the chunkservers, or pass "
+      "--uncommitted=keep if this master ran as long as the others, else --uncommitted=discard",
+      entry_count, std::ranges::count(stamps, StampEvidence::kNoLaterBallot, get_evidence)));
+}
+
+}  // namespace rackfs
