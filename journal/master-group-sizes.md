@@ -45,7 +45,7 @@ Each search is exhaustive and safe, and each of the three weakened rules fails a
 | 3 | 103,771 | 101,545 |
 | 4 | 722,714 | 501,555 |
 | 5 | 3,857,178 | 5,423,261 |
-| 6 | SIXA | SIXB |
+| 6 | 14,771,240 | 18,611,543 |
 
 Both searches for six exceeded 1 GiB at first, so they run only with `check.sh --full`. The default has two
 slots for six masters, with 814,164 states.

@@ -72,6 +72,9 @@ TEST_F(UnchosenCommitTest, RecoveryAppliesNoRefusedRequest) {
   client_.process->Resume();
   const absl::Status refusal = GetStatus(client_.RunTask(rename.TakeValue(kNoDeadline)).value());
   ASSERT_TRUE(absl::IsAlreadyExists(refusal)) << refusal;
+  // Until a chunkserver has the new stamp, nothing distinguishes the rename from an acknowledged
+  // one.
+  GetWorld().RunFor(2s);
 
   RecoverFrom(*survivor);
   ASSERT_OK(AcceptRestore());
