@@ -318,6 +318,12 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
                            chunks.lost()));
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
+  for (int index = 0; index < status.blocked_deletions_size(); ++index) {
+    const auto& blocked = status.blocked_deletions(index);
+    add_line(index == 0 ? "Deletion" : "",
+             absl::StrCat(FormatCount(blocked.replicas(), "unused replica"), " kept ",
+                          blocked.description()));
+  }
   add_line("Background", FormatBackgroundPolicy(status.background_policy()));
   add_line("Capacity", FormatCapacity(status));
   add_line("Clients", absl::StrFormat("read %s, write %s over all replicas",

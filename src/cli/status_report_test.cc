@@ -72,6 +72,15 @@ TEST(StatusReportTest, WarningsNameServersDisksMastersAndMaintenance) {
                   HasSubstr("2 servers in rack7")));
 }
 
+TEST(StatusReportTest, ListsBlockedDeletions) {
+  proto::ClusterStatus status;
+  auto& blocked = *status.add_blocked_deletions();
+  blocked.set_description("for a test");
+  blocked.set_replicas(2);
+  EXPECT_THAT(FormatStatus(status),
+              testing::Contains("Deletion      2 unused replicas kept for a test"));
+}
+
 TEST(StatusReportTest, WarnsOfFreezeFaultyDisksAndOverdueScrub) {
   proto::ClusterStatus status;
   status.set_writable_racks(3);

@@ -151,7 +151,7 @@ Task<> ExpiryManager::MaintainNamespace() {
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
     LogIndex replicated_index = log_.GetLog().GetAppliedIndex();
     for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
-      replicated_index = std::min(replicated_index, member.durable_log_index);
+      replicated_index = std::min(replicated_index, member.stored_commit_index);
     }
     maintenance.set_replicated_log_index(replicated_index);
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();

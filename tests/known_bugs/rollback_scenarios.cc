@@ -3,7 +3,6 @@
 
 #include "runtime/synchronization.h"
 #include "simulation/restore/restore_fixture.h"
-#include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -31,30 +30,6 @@ TEST_F(RollbackScenario, RollbackToBeforeTheFirstRegistration) {
   const bool is_acknowledged =
       new_client.RunTask(new_client.core->CreateDirectory("/directory")).ok();
   RecordProperty("acknowledged_count", is_acknowledged ? 1 : 0);
-}
-
-using UnchosenCommitScenario = UnchosenCommitTest;
-
-TEST_F(UnchosenCommitScenario, OrphanAtAFailover) {
-  options_.master.control.deletion_delay = 1min;
-  StartCluster(1);
-  const auto [disk, path] = FindReplicaFiles(0).front();
-  const SimulatedDisk::Image old_image = disk->SaveImage();
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
-  GetWorld().RunFor(2min);
-  ASSERT_FALSE(disk->ReadFile(path).ok());
-  CutPower(SelectNodes());
-  disk->RestoreImage(old_image);
-  StartNodes(SelectNodes());
-  GetWorld().RunFor(20s);
-
-  ServerNode* const leader = cluster_->FindLeader();
-  CutPower({leader});
-  GetWorld().RunFor(5min);
-  RecordProperty("orphan_count", disk->ReadFile(path).ok() ? 1 : 0);
-  StartNodes({leader});
-  GetWorld().RunFor(2min);
-  ASSERT_FALSE(disk->ReadFile(path).ok());
 }
 
 }  // namespace

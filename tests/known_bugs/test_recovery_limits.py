@@ -72,7 +72,8 @@ def restore_backup(cluster):
 def recover_from_survivor(cluster, survivor, excluded_nodes=()):
     cluster.stop_nodes()
     empty_disks(node for node in cluster.get_nodes(role="master") if node.name != survivor.name)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     start_nodes_except(cluster, excluded_nodes)
     cluster.run_command("accept-restore")
 
@@ -92,26 +93,6 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
 def check_content(cluster, path, expected_content):
     result = cluster.try_command("cat", path, "--timeout=5s")
     check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_old_disk_loses_no_commit_while_the_third_master_is_down(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    leader = cluster.get_leader()
-    absent, faulty = [node for node in cluster.get_nodes(role="master") if node.name != leader.name]
-    with cluster.pause_nodes(name=faulty.name):
-        save_disks([faulty])
-    kill_nodes(cluster, name=absent.name)
-    cluster.run_command("mkdir", "/acknowledged")
-    kill_nodes(cluster)
-    roll_back_disks([faulty])
-
-    start_nodes_except(cluster, [leader])
-
-    # A frozen or unavailable cluster keeps the promise.
-    if cluster.try_command("mkdir", "/later", "--timeout=15s").returncode == 0:
-        check_promise("acknowledged" in cluster.list_names("/"),
-                      "the cluster accepts changes, but has lost /acknowledged")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

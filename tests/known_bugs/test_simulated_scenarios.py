@@ -106,12 +106,6 @@ def test_rollback_to_before_the_first_registration_is_detected(measure_scenario)
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_orphan_is_deleted_while_a_master_is_down(measure_scenario):
-    orphan_count = measure_scenario("OrphanAtAFailover", "orphan_count")
-    check_promise(orphan_count == 0, "the replica of a purged chunk remains after 5 minutes")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
     count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
     check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")

@@ -192,10 +192,11 @@ void SetMembershipAction(Command& command, const std::string* old_name) {
     if (GetReason(status) != ErrorReason::kOutcomeUnknown) return status;
     // The leader waits until the deadline, so `status` has at most the answer of a follower.
     return absl::UnknownError(absl::StrFormat(
-        "the change was not confirmed: it requires that %s and %s run a release that supports the "
+        "the change was not confirmed: it requires that a majority and %s run a release that "
+        "supports the "
         "feature level and have caught up; check `rackfs status` and the log of %s, then repeat "
         "the command (%s)",
-        new_name, old_name == nullptr ? "all members" : "a majority", new_name, status.message()));
+        new_name, new_name, status.message()));
   });
 }
 

@@ -9,7 +9,6 @@
 #include "master/control/background_queue.h"
 #include "master/control/control_settings.h"
 #include "master/control/inventory/deletion_delay_tracker.h"
-#include "master/control/inventory/unchosen_commits.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
 #include "master/control/placement/disk_catalog.h"
@@ -50,14 +49,12 @@ class LeaderContext : public ControlEnvironment {
   LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
       : ControlEnvironment(environment),
         leadership_(leadership),
-        unchosen_commits_(master, leadership),
         tasks_(runtime),
         catalog_(bandwidths) {}
 
   // Once false, it stays false.
   bool IsActive() const;
   const Leadership& GetLeadership() const { return leadership_; }
-  const UnchosenCommits& GetUnchosenCommits() const { return unchosen_commits_; }
 
   RestoreState GetRestoreState() const { return master.GetRestoreState(); }
   bool IsFrozen() const { return !AllowsChanges(); }
@@ -151,7 +148,6 @@ class LeaderContext : public ControlEnvironment {
   void RecordRequest(ServerIndex server, const absl::Status& status);
 
   const Leadership leadership_;
-  const UnchosenCommits unchosen_commits_;
   mutable bool has_ended_ = false;
   TaskGroup tasks_;
   BackgroundQueue background_queue_{runtime, tasks_, settings.background_time_per_turn};

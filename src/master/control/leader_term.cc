@@ -104,6 +104,7 @@ void LeaderTerm::FillStatus(const proto::GetClusterStatusRequest& request,
   FillServerStatus(context_, monitor_, request, status);
   FillRedundancyStatus(status);
   FillActivityStatus(status);
+  blocked_deletions_.FillStatus(status);
 }
 
 void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {

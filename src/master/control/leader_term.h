@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "master/control/inventory/blocked_deletion_counter.h"
 #include "master/control/inventory/finding_collector.h"
 #include "master/control/inventory/inventory_reconciler.h"
 #include "master/control/inventory/replica_deleter.h"
@@ -61,6 +62,7 @@ class LeaderTerm final : public ClusterObserver {
   FindingCollector finding_collector_;
   DeletionChecker deletion_checker_;
   ReplicaDeleter deleter_;
+  BlockedDeletionCounter blocked_deletions_{context_, deletion_checker_};
   PlacementPolicy placement_;
   BandwidthBudget budget_;
   Scrubber scrubber_;

@@ -155,7 +155,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
       if (context.GetChunks().FindChunk(entry->first) != nullptr &&
-          !deletion_checker.CheckReleasable(disk, entry->first, entry->second)) {
+          deletion_checker.PrepareRemoval(disk, entry->first, RemovalKind::kDisk)) {
         kept_chunk_ids.push_back(entry->first);
       }
     }

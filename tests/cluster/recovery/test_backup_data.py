@@ -46,7 +46,8 @@ def recover_masters(cluster, survivor):
     masters = cluster.get_nodes(role="master")
     cluster.stop_nodes()
     empty_data_directories(node for node in masters if node.name != survivor.name)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     start_restored_cluster(cluster)
 
 

@@ -34,13 +34,14 @@ def roll_back_disks(nodes):
 
 
 def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
-    cluster.start_nodes(*TOPOLOGY)
+    cluster.start_nodes(*TOPOLOGY, "--masters=4")
     survivor, *superseded_masters = cluster.get_nodes(role="master")
     stopped_chunkserver, *other_chunkservers = cluster.get_nodes(role="chunkserver")
     cluster.stop_nodes()
     save_disks(superseded_masters)
     empty_data_directories(superseded_masters)
-    cluster.run_command("master-state", "recover", "--config", survivor.config_file)
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
     start_nodes_except(cluster, [stopped_chunkserver])
     cluster.run_command("accept-restore")
     cluster.stop_nodes()

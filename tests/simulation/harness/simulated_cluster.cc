@@ -100,9 +100,13 @@ ClientNode SimulatedCluster::StartClient(const std::string& host_name, Duration 
 PaxosOptions SimulatedCluster::GetPaxosOptions(const ServerNode& master) const {
   PaxosOptions options{
       .name = master.GetName(), .cluster_id = kClusterId, .settings = options_.master.paxos};
+  // A master that is being replaced keeps its old configuration. Its successor is the newest
+  // master.
+  const bool is_replaced = std::ranges::count(configured_masters_, &master) == 0;
+  const auto newest_master =
+      std::ranges::find_if(nodes_.rbegin(), nodes_.rend(), &ServerNode::is_master);
   for (const ServerNode* member : configured_masters_) {
-    // A master that is being replaced keeps its old configuration.
-    if (member->host->GetRack() == master.host->GetRack()) member = &master;
+    if (is_replaced && member == &*newest_master) member = &master;
     options.initial_members.push_back(
         {member->GetName(), GetAddress(*member), member->host->GetRack()});
   }

@@ -440,19 +440,21 @@ TEST_F(RestoreDataTest, KeyAfterARestoreAtLevel2NeedsAMajorityOfTheChunkservers)
 }
 
 TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem) {
-  options_.master_count = 3;
+  options_.master_count = 4;
   StartCluster(1);
   ServerNode& leader = *cluster_->FindLeader();
   ServerNode& absent = StopFollower();
-  const Nodes masters = cluster_->GetRunningMasters();
-  ServerNode& follower = *masters[masters[0] == &leader ? 1 : 0];
-  const SimulatedDisk::Image old_image = follower.disks.front()->SaveImage();
+  Nodes followers = cluster_->GetRunningMasters();
+  std::erase(followers, &leader);
+  const std::array images = {followers[0]->disks.front()->SaveImage(),
+                             followers[1]->disks.front()->SaveImage()};
   CutPower(SelectNodes());
   CreateDirectories("/acknowledged", 1);
   GetWorld().RunFor(500ms);
-  CutPower({&leader, &follower});
-  follower.disks.front()->RestoreImage(old_image);
-  StartNodes({&absent, &follower});
+  CutPower(SelectNodes("master"));
+  followers[0]->disks.front()->RestoreImage(images[0]);
+  followers[1]->disks.front()->RestoreImage(images[1]);
+  StartNodes({&absent, followers[0], followers[1]});
   GetWorld().RunFor(5s);
   StartNodes({&leader});
   GetWorld().RunFor(5s);
@@ -464,17 +466,19 @@ TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem)
 }
 
 TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingAndStayFrozen) {
-  options_.master_count = 3;
+  options_.master_count = 4;
   StartCluster(1);
   const Nodes masters = SelectNodes("master");
   const std::array images = {masters[1]->disks.front()->SaveImage(),
-                             masters[2]->disks.front()->SaveImage()};
+                             masters[2]->disks.front()->SaveImage(),
+                             masters[3]->disks.front()->SaveImage()};
   RecoverFrom(*masters[0]);
   // No chunkserver tells the old group of the new one.
   CutPower(SelectNodes());
-  CutPower({masters[1], masters[2]});
+  CutPower({masters[1], masters[2], masters[3]});
   masters[1]->disks.front()->RestoreImage(images[0]);
   masters[2]->disks.front()->RestoreImage(images[1]);
+  masters[3]->disks.front()->RestoreImage(images[2]);
   StartNodes(masters);
   client_ = cluster_->StartClient("second-client", 10s);
 
@@ -486,18 +490,20 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingAndStayFrozen) {
 }
 
 TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
-  options_.master_count = 3;
+  options_.master_count = 4;
   StartCluster(1);
   const Nodes masters = SelectNodes("master");
   const std::array images = {masters[1]->disks.front()->SaveImage(),
-                             masters[2]->disks.front()->SaveImage()};
+                             masters[2]->disks.front()->SaveImage(),
+                             masters[3]->disks.front()->SaveImage()};
   RecoverFrom(*masters[0]);
   ASSERT_OK(AcceptRestore());
   GetWorld().RunFor(5s);
   CutPower(SelectNodes(""));
   masters[1]->disks.front()->RestoreImage(images[0]);
   masters[2]->disks.front()->RestoreImage(images[1]);
-  StartNodes({masters[1], masters[2]});
+  masters[3]->disks.front()->RestoreImage(images[2]);
+  StartNodes({masters[1], masters[2], masters[3]});
   client_ = cluster_->StartClient("second-client", 10s);
 
   EXPECT_THAT(client_.RunTask(client_.core->CreateDirectory("/lost")).status().message(),
@@ -508,7 +514,7 @@ TEST_F(RestoreDataTest, MastersThatWereGivenUpServeNothingWithoutAChunkserver) {
   EXPECT_THAT(FetchStatus().freeze_reason(), HasSubstr("a chunkserver has seen"));
   EXPECT_THAT(ReadText("/data/file").substr(0, 200), HasSubstr("superseded by a restore"));
   CutPower(SelectNodes(""));
-  StartNodes({masters[1], masters[2]});
+  StartNodes({masters[1], masters[2], masters[3]});
   EXPECT_FALSE(client_.RunTask(client_.core->GetFileInfo("/data")).ok());
   StartNodes(SelectNodes());
   GetWorld().RunFor(5s);

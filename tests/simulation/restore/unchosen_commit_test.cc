@@ -183,5 +183,24 @@ TEST_F(UnchosenCommitTest, FormattedServersAndStampsOfALaterRestoreDecideNothing
   EXPECT_TRUE(absl::IsFailedPrecondition(RecoverMasters(*cluster_, *survivor_)));
 }
 
+TEST_F(UnchosenCommitTest, OrphanIsDeletedWhileAMasterIsDown) {
+  options_.master.control.deletion_delay = 1min;
+  StartCluster(1);
+  const auto [disk, path] = FindReplicaFiles(0).front();
+  const SimulatedDisk::Image old_image = disk->SaveImage();
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  GetWorld().RunFor(2min);
+  ASSERT_FALSE(disk->ReadFile(path).ok());
+  CutPower(SelectNodes());
+  disk->RestoreImage(old_image);
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(20s);
+
+  ServerNode* const leader = cluster_->FindLeader();
+  CutPower({leader});
+  GetWorld().RunFor(5min);
+  EXPECT_FALSE(disk->ReadFile(path).ok());
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -8,33 +8,50 @@
 namespace rackfs {
 namespace {
 
+using enum DeletionBlocker;
+
 constexpr uint32_t kPageSize = 1024;
 
 }  // namespace
 
-bool DeletionChecker::CheckReleasable(DiskIndex disk, ChunkId chunk_id,
-                                      const PendingDeletion& deletion) {
-  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) {
-    if (context_.GetUnchosenCommits().MayReferenceReplica(chunk_id, deletion)) return false;
-    // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
-    const ClusterState& state = context_.GetState();
-    return state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
-           context_.GetRestoreState() == RestoreState::kServing;
-  }
-  if (IsChunkAtRisk(chunk_id)) return false;
+std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, ChunkId chunk_id,
+                                                            RemovalKind kind) const {
+  const ClusterState& state = context_.GetState();
+  const PendingDeletions& deletions = state.GetPendingDeletions(disk);
+  const auto entry = deletions.find(chunk_id);
+  if (entry == deletions.end()) return ExplainUnscheduledReplica(chunk_id);
+  const PendingDeletion& deletion = entry->second;
 
-  // Only a trim, which has verified three replicas, records a length. That verification can be
-  // arbitrarily old if the server has been absent since.
-  const LogIndex registration_index =
-      context_.GetServers().GetServerOfDisk(disk).registration_log_index;
-  if (deletion.length != 0 && deletion.log_index > registration_index) return true;
-  const auto verification = verification_indexes_.find({disk, chunk_id});
-  if (verification != verification_indexes_.end() &&
-      verification->second >= std::max(deletion.log_index, registration_index)) {
-    return true;
+  if (kind == RemovalKind::kFile) {
+    if (const auto blocker = FindDiskBlocker(disk)) return blocker;
+    if (deletion.log_index > context_.deletion_delay_tracker.GetDueIndex()) return kDelay;
   }
-  request_verification_(chunk_id);
-  return false;
+  if (state.GetChunks().FindChunk(chunk_id) == nullptr) {
+    // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
+    if (context_.GetRestoreState() != RestoreState::kServing &&
+        !state.GetChunks().WasIssued(chunk_id, state.GetEpoch())) {
+      return kOtherBackup;
+    }
+    return std::nullopt;
+  }
+  if (IsChunkAtRisk(chunk_id)) return kMissingRedundancy;
+  if (!IsChunkVerified(disk, chunk_id, deletion)) return kVerification;
+  return std::nullopt;
+}
+
+std::optional<DeletionBlocker> DeletionChecker::FindDiskBlocker(DiskIndex disk) const {
+  if (!context_.AllowsChanges()) return kRestoreState;
+  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
+  if (GetRateFraction(policy.has_deletion_rate(), policy.deletion_rate()) == 0) return kPolicy;
+  if (!context_.CheckCallable(disk).ok()) return kUnreachableDisk;
+  return std::nullopt;
+}
+
+std::optional<DeletionBlocker> DeletionChecker::PrepareRemoval(DiskIndex disk, ChunkId chunk_id,
+                                                               RemovalKind kind) {
+  const std::optional<DeletionBlocker> blocker = FindBlocker(disk, chunk_id, kind);
+  if (blocker == kVerification) request_verification_(chunk_id);
+  return blocker;
 }
 
 Task<absl::Status> DeletionChecker::DropAbsentReplicas(DiskIndex disk,
@@ -102,6 +119,27 @@ void DeletionChecker::RecordVerification(ChunkId chunk_id) {
 
 void DeletionChecker::ForgetReplica(DiskIndex disk, ChunkId chunk_id) {
   verification_indexes_.erase({disk, chunk_id});
+}
+
+// The state machine applies the holds, because a held chunk must stay listed to be repaired.
+DeletionBlocker DeletionChecker::ExplainUnscheduledReplica(ChunkId chunk_id) const {
+  const ClusterState& state = context_.GetState();
+  const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
+  if (record == nullptr || record->referenced_bytes != 0) return kInUse;
+  if (state.GetBackupHolds().IsHeld(chunk_id)) return kBackup;
+  return state.GetMemberHolds().IsHeld(chunk_id) ? kLaggingMaster : kInUse;
+}
+
+bool DeletionChecker::IsChunkVerified(DiskIndex disk, ChunkId chunk_id,
+                                      const PendingDeletion& deletion) const {
+  // Only a trim, which has verified three replicas, records a length. That verification can be
+  // arbitrarily old if the server has been absent since.
+  const LogIndex registration_index =
+      context_.GetServers().GetServerOfDisk(disk).registration_log_index;
+  if (deletion.length != 0 && deletion.log_index > registration_index) return true;
+  const auto verification = verification_indexes_.find({disk, chunk_id});
+  return verification != verification_indexes_.end() &&
+         verification->second >= std::max(deletion.log_index, registration_index);
 }
 
 bool DeletionChecker::IsChunkAtRisk(ChunkId chunk_id) const {

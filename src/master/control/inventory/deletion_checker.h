@@ -7,12 +7,19 @@
 
 #include <absl/container/btree_map.h>
 
+#include "master/control/inventory/deletion_blocker.h"
 #include "master/control/leader_context.h"
 
 namespace rackfs {
 
-// Decides whether an unlisted replica, which awaits deletion, may be deleted or removed with its
-// disk. It is kept while its chunk lacks a rack, and until three listed replicas have been read.
+enum class RemovalKind : uint8_t {
+  // The leader deletes the file of the replica.
+  kFile,
+  // An operator takes the drained disk away, which needs no request to it and no delay.
+  kDisk,
+};
+
+// Decides whether a replica may be deleted, or removed with its disk.
 //
 // Thread ownership: belongs to the runtime. Lifetime: one term of leadership.
 class DeletionChecker {
@@ -22,9 +29,16 @@ class DeletionChecker {
   DeletionChecker(LeaderContext& context, std::function<void(ChunkId)> request_verification)
       : context_(context), request_verification_(std::move(request_verification)) {}
 
-  // `deletion` is the pending deletion of `chunk_id` on `disk`. Requests a verification if only
-  // that prevents the release.
-  bool CheckReleasable(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion);
+  // Returns the first reason to keep the replica of `chunk_id` on `disk`, or nullopt. Every
+  // deletion passes this check, so a new reason belongs here.
+  std::optional<DeletionBlocker> FindBlocker(DiskIndex disk, ChunkId chunk_id,
+                                             RemovalKind kind = RemovalKind::kFile) const;
+
+  // The part of FindBlocker() that is equal for all files of `disk`.
+  std::optional<DeletionBlocker> FindDiskBlocker(DiskIndex disk) const;
+
+  // Like FindBlocker(), and requests the verification if that is the result.
+  std::optional<DeletionBlocker> PrepareRemoval(DiskIndex disk, ChunkId chunk_id, RemovalKind kind);
 
   // Ends the pending deletions among the sorted `chunk_ids` for which `disk` has no file, as after
   // a failed copy. Does nothing if the disk cannot be asked.
@@ -38,7 +52,9 @@ class DeletionChecker {
   void ForgetReplica(DiskIndex disk, ChunkId chunk_id);
 
  private:
+  DeletionBlocker ExplainUnscheduledReplica(ChunkId chunk_id) const;
   bool IsChunkAtRisk(ChunkId chunk_id) const;
+  bool IsChunkVerified(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion) const;
 
   LeaderContext& context_;
   const std::function<void(ChunkId)> request_verification_;

@@ -36,13 +36,13 @@ void ReplicaDeleter::RecordDeletion(DiskIndex disk) {
 
 Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   if (context_.GetState().GetPendingDeletions(disk).empty()) co_return absl::OkStatus();
-  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
-  const double fraction = GetRateFraction(policy.has_deletion_rate(), policy.deletion_rate());
-  if (fraction == 0 || !context_.CheckCallable(disk).ok()) {
+  if (deletion_checker_.FindDiskBlocker(disk)) {
     queue_.Schedule(disk, std::max(GetPollInterval(), kBatchInterval));
     co_return absl::OkStatus();
   }
 
+  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
+  const double fraction = GetRateFraction(policy.has_deletion_rate(), policy.deletion_rate());
   std::vector<ChunkId> kept_chunk_ids;
   const proto::DeleteReplicasRequest request =
       SelectDeletions(disk, std::max(1.0, fraction * kMaxBatchSize), kept_chunk_ids);
@@ -81,9 +81,11 @@ proto::DeleteReplicasRequest ReplicaDeleter::SelectDeletions(DiskIndex disk, siz
   for (size_t examined_count = 0; entry != deletions.end() && examined_count < kMaxExaminedCount &&
                                   static_cast<size_t>(request.deletions_size()) < max_count;
        ++entry, ++examined_count) {
-    if (entry->second.log_index > context_.deletion_delay_tracker.GetDueIndex()) continue;
-    if (!deletion_checker_.CheckReleasable(disk, entry->first, entry->second)) {
-      if (entry->second.length == 0) kept_chunk_ids.push_back(entry->first);
+    if (const auto blocker =
+            deletion_checker_.PrepareRemoval(disk, entry->first, RemovalKind::kFile)) {
+      if (*blocker != DeletionBlocker::kDelay && entry->second.length == 0) {
+        kept_chunk_ids.push_back(entry->first);
+      }
       continue;
     }
     proto::DeleteReplicasRequest::Deletion& deletion = *request.add_deletions();
