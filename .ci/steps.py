@@ -35,6 +35,7 @@ BOTH_RELEASES = ("build-release", "build-earlier-releases")
 
 # The other unit tests run on the simulated runtime, which has one thread.
 TSAN_UNIT_TESTS = [f"{name}_test" for name in ("client", "common", "http", "linux_runtime", "s3")]
+TSAN_CTEST_FLAGS = f'-R "^({"|".join(TSAN_UNIT_TESTS)})"'
 TSAN_TARGETS = " ".join(["rackfs", "volatile_disk_server", *TSAN_UNIT_TESTS])
 TSAN_PYTEST_PATHS = "tests/cluster/*/test_{failover,histories,mount,round_trip,s3_objects}.py"
 
@@ -42,14 +43,15 @@ TSAN_PYTEST_PATHS = "tests/cluster/*/test_{failover,histories,mount,round_trip,s
 STEPS = [
     Step("build-release", "make build-tests", niceness=5),
     Step("build-asan", "make build-tests PRESET=asan", niceness=12),
-    Step("model-check", "tests/model/check.sh", niceness=12),
+    Step("build-tsan", f"make build-tests PRESET=tsan BUILD_TARGETS='{TSAN_TARGETS}'", niceness=12),
     Step("build-earlier-releases", "make build-releases", niceness=17),
     Step("asan-unit", f"{MAKE} test-unit PRESET=asan", ("build-asan",), niceness=10),
     Step("asan-simulations", f"{MAKE} test-simulations PRESET=asan", ("build-asan",), niceness=17),
-    Step("build-tsan", f"make build-tests PRESET=tsan BUILD_TARGETS='{TSAN_TARGETS}'", niceness=17),
     Step("simulations", f"{MAKE} test-simulations", RELEASE, niceness=17),
     Step("lint", f"{MAKE} lint", RELEASE, niceness=19),
 
+    Step("tsan-unit", f"{MAKE_TESTS} test-unit PRESET=tsan CTEST_FLAGS='{TSAN_CTEST_FLAGS}'",
+         ("build-tsan",), count_workers(8)),
     Step("asan-cluster", f"{MAKE_TESTS} test-python PRESET=asan PYTEST_PATHS=tests/cluster",
          ("build-asan",), count_workers(3)),
     Step("test", f"{MAKE_TESTS} test", RELEASE, count_workers(3)),
@@ -58,9 +60,10 @@ STEPS = [
          count_workers(5)),
     Step("schedules", f"{MAKE_TESTS} test-schedules", RELEASE, count_workers(12)),
     Step("programs", f"{MAKE_TESTS} test-programs", RELEASE, count_workers(8)),
-    Step("tsan", f"{MAKE_TESTS} test-unit test-python PRESET=tsan "
-         f"""CTEST_FLAGS='-R "^({"|".join(TSAN_UNIT_TESTS)})"' """
-         f'PYTEST_PATHS="$(echo {TSAN_PYTEST_PATHS})"', ("build-tsan",), count_workers(6)),
+    Step("tsan-cluster",
+         f'{MAKE_TESTS} test-python PRESET=tsan PYTEST_PATHS="$(echo {TSAN_PYTEST_PATHS})"',
+         ("build-tsan",), count_workers(6)),
+    Step("model-check", "tests/model/check.sh", worker_count=count_workers(16)),
     Step("upgrade", f"{MAKE_TESTS} test-upgrade", BOTH_RELEASES, count_workers(12)),
     Step("package", "make test-package", RELEASE, worker_count=1),
     Step("browser", f"{MAKE_TESTS} test-browser", RELEASE, worker_count=1),
