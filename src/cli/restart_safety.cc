@@ -6,7 +6,7 @@
 #include <absl/strings/str_format.h>
 
 #include "cli/status_report.h"
-#include "common/constants.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "protocol/cluster_status.h"
 
 namespace rackfs {
@@ -55,10 +55,11 @@ std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& statu
       "found ", FormatCount(status.writable_racks(), "writable rack"),
       FormatDetail("full or faulty",
                    FormatRackNames(status, [](const Rack& rack) { return !rack.is_writable(); })));
-  if (status.writable_racks() < kReplicaCount) return "writes are refused: " + writable_racks;
+  if (!kStandardRedundancy.HasEnoughRacks(status.writable_racks()))
+    return "writes are refused: " + writable_racks;
   if (allows_write_outage) return std::nullopt;
   const std::string outage = "a restart would stop writes (--allow-write-outage accepts that): ";
-  if (status.writable_racks() == kReplicaCount) return outage + writable_racks;
+  if (!kStandardRedundancy.HasSpareRack(status.writable_racks())) return outage + writable_racks;
   if (CountToleratedMasterFailures(status) == 0) {
     return outage + "found " + FormatCount(status.masters_size(), "master");
   }

@@ -22,13 +22,6 @@ std::string DescribeSuspectReplicas(const LeaderContext& context, ChunkId chunk_
   return text;
 }
 
-bool HasDestination(const DiskCatalog& catalog, const RepairRequest& request) {
-  return std::ranges::any_of(catalog.GetWritableRacks(), [&](RackIndex rack) {
-    return std::ranges::none_of(request.kept_disks,
-                                [&](DiskIndex disk) { return catalog.GetDisk(disk).rack == rack; });
-  });
-}
-
 }  // namespace
 
 std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor& monitor,
@@ -52,7 +45,7 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
                           : GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
   if (rate == 0) return absl::StrFormat("%s is paused; see `rackfs background`", work_name);
   if (request->priority != RepairPriority::kTrim &&
-      !HasDestination(context.GetCatalog(), *request)) {
+      !context.GetCatalog().HasDestination(request->kept_disks)) {
     return absl::StrFormat("no rack without a replica of chunk %016x has a healthy disk with space",
                            chunk_id);
   }

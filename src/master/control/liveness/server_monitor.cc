@@ -47,7 +47,7 @@ const proto::DiskHealth* FindDiskHealth(const proto::Heartbeat* heartbeat, DiskI
 
 bool HasOtherWritableRacks(const DiskCatalog& catalog, RackIndex rack) {
   const auto& racks = catalog.GetWritableRacks();
-  return racks.size() - std::ranges::count(racks, rack) >= kReplicaCount;
+  return kStandardRedundancy.HasEnoughRacks(racks.size() - std::ranges::count(racks, rack));
 }
 
 // Returns for how long `is_true` has been set in consecutive calls with one `start_time`.
@@ -404,12 +404,13 @@ void ServerMonitor::UpdateUnreliableDrain() {
   if (unreliable.empty() || !context_.AllowsChanges()) return;
   absl::btree_set<RackIndex> other_racks;
   const DiskCatalog& catalog = context_.GetCatalog();
-  for (DiskIndex disk = 0; disk < catalog.GetDiskCount() && other_racks.size() < kReplicaCount;
+  for (DiskIndex disk = 0;
+       disk < catalog.GetDiskCount() && !kStandardRedundancy.HasEnoughRacks(other_racks.size());
        ++disk) {
     const DiskView& view = catalog.GetDisk(disk);
     if (view.IsWritable() && !unreliable.contains(view.server)) other_racks.insert(view.rack);
   }
-  can_drain_unreliable_servers_ = other_racks.size() >= kReplicaCount;
+  can_drain_unreliable_servers_ = kStandardRedundancy.HasEnoughRacks(other_racks.size());
 }
 
 void ServerMonitor::UpdateTraffic() {

@@ -195,7 +195,7 @@ bool Rebalancer::KeepsBalance(ReplicaMove move, double byte_count) const {
 DiskList Rebalancer::ListKeptDisks(ChunkId chunk_id, DiskIndex source) const {
   const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
   DiskList kept_disks;
-  for (const Replica& replica : record.first_replicas) {
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     if (record.is_sealed && replica.disk_index != source)
       kept_disks.push_back(DiskIndex{replica.disk_index});
   }

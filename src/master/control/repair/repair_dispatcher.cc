@@ -207,11 +207,8 @@ bool RepairDispatcher::ShouldReplaceDestination(const RepairTask& task) const {
   // Later attempts wait, so that a copy also ends if every disk stalls during each attempt.
   if (!context_.IsActive() || task.request.expiry_count > 0) return false;
   const DiskCatalog& catalog = context_.GetCatalog();
-  const auto get_rack = [&](DiskIndex disk) { return catalog.GetDisk(disk).rack; };
   return catalog.GetDisk(*task.destination).is_unhealthy &&
-         std::ranges::any_of(catalog.GetWritableRacks(), [&](RackIndex rack) {
-           return std::ranges::count(task.request.kept_disks, rack, get_rack) == 0;
-         });
+         catalog.HasDestination(task.request.kept_disks);
 }
 
 Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, RemoteRepairJob& job,
