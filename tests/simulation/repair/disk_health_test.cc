@@ -142,6 +142,23 @@ TEST_F(DiskHealthTest, HungDiskDoesNotMakeItsServerSuspect) {
   }
 }
 
+TEST_F(DiskHealthTest, LastReplicaBesideTwoHungDisksIsCopiedAfterTheOverdueTimeout) {
+  const ControlSettings defaults;
+  options_.master.control.dead_timeout = defaults.dead_timeout;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  const auto files = FindReplicaFiles(0);
+  files[0].first->GetConditions().is_stalled = true;
+  GetWorld().RunFor(2 * defaults.GetOverdueTimeout());
+  files[1].first->GetConditions().is_stalled = true;
+  GetWorld().RunFor(defaults.GetOverdueTimeout() - 5s);
+  EXPECT_EQ(FindReplicaFiles(0).size(), 3);
+  EXPECT_EQ(FetchStatus().chunks().single_replica(), 1);
+  GetWorld().RunFor(25s);
+  EXPECT_EQ(FindReplicaFiles(0).size(), 4);
+  EXPECT_EQ(FetchStatus().chunks().single_replica(), 0);
+}
+
 TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

@@ -261,6 +261,14 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
                               HasOtherWritableRacks(context_.GetCatalog(), view.rack))) ||
                             is_unreliable;
   view.is_evacuated = is_evacuated;
+  // The heartbeats of a hung disk continue, so no silence makes it overdue. Only they report the
+  // time for which it has failed during maintenance.
+  if (view.condition == DiskCondition::kSuspect && view.is_reachable && !is_working &&
+      std::max<Duration>(disk_times_[disk_index].failing_balance,
+                         health->failing_balance_seconds() * 1s) >=
+          context_.settings.GetOverdueTimeout()) {
+    view.condition = DiskCondition::kOverdue;
+  }
   view.is_draining = disk.is_draining || is_evacuated;
   view.is_flapping = context_.liveness.GetCarriedOutageTime(disk.server_index) > Duration();
   if (view.is_flapping) RACKFS_COVERAGE_PROBE("control.flapping_server");
