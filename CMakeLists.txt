@@ -38,7 +38,7 @@ enable_testing()
 
 # Dependencies point from later directories to earlier ones.
 foreach(directory
-    proto src/common src/runtime src/rpc src/protocol src/paxos src/metadata/cluster src/metadata
+    proto src/common src/erasure src/runtime src/rpc src/protocol src/paxos src/metadata/cluster src/metadata
     src/chunkserver src/master/control src/master
     src/client src/http src/monitoring src/s3 src/fuse src/cli
     tests/cluster tests/simulation tests/known_bugs tests/audit

@@ -1,0 +1,1 @@
+rackfs_add_module(erasure DEPENDS rackfs_common)
