@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <deque>
 #include <functional>
 
 #include "chunkserver/repair/partial_copy.h"
@@ -13,10 +12,6 @@ namespace {
 
 constexpr uint64_t kMaxRecordBytes = 1 * kMiB;
 static_assert(kMaxChunkBytes / kBlockBytes <= kMaxRecordCount);
-
-// Bounds the time for which a slow job holds the buffer of a batch.
-constexpr uint64_t kMaxBatchSeconds = 3;
-constexpr Duration kMaxResumableBatchTime = 1s;
 
 // A chunk takes one slot for each MiB, and at most half of them.
 constexpr uint64_t kChunkSlotCount = 32;
@@ -47,35 +42,7 @@ uint64_t ChoosePieceBytes(const RateLimiter& limiter) {
   return limiter.GetTransferBytes(min_bytes, kMaxRecordBytes, 25ms);
 }
 
-// Records an error in `copy_status` at once, so that the rest of the batch is not paced in vain.
-Task<absl::StatusOr<Buffer>> ReadPiece(RepairSources& sources, absl::Status& copy_status,
-                                       uint64_t offset, uint64_t length,
-                                       RateLimiter::Permit request_permit) {
-  absl::StatusOr<Buffer> piece = co_await sources.ReadRange(offset, length);
-  request_permit.reset();
-  copy_status.Update(piece.status());
-  co_return piece;
-}
-
 }  // namespace
-
-// One attempt to fill a temporary file.
-struct RepairJob::Copy {
-  ChunkId chunk_id;
-  RepairSources& sources;
-  File& file;
-  TaskGroup batch_fetches;
-  TaskGroup batch_writes;
-  absl::Status status;
-  // A deque, because running fetches refer to its elements.
-  std::deque<RecordHeader> headers;
-  // The complete records are written even after an error, for a later attempt.
-  bool is_resumable = false;
-  // The chunk offsets of the records that are in the file.
-  absl::btree_set<uint32_t> written_offsets;
-
-  Record GetLastRecord() const { return headers.empty() ? Record() : headers.back().record; }
-};
 
 RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
                      TimePoint deadline)
@@ -91,7 +58,8 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
           std::min({request_.expects_slow_sources() ? kSlowSourcePieceBytes : record_bytes_,
                     ChoosePieceBytes(request_limiter_), ChoosePieceBytes(server.ingress_cap)})),
       chunk_slots_(server.runtime, kChunkSlotCount),
-      fetch_mutex_(server.runtime, 1),
+      writer_(server, disk, *this, request_, record_bytes_, deadline),
+      installer_(disk, *this, deadline),
       continuation_slots_(server.runtime, kContinuationSlotCount),
       state_change_(server.runtime) {
   for (const proto::ChunkSummary& chunk : request_.chunks()) {
@@ -152,9 +120,10 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   const std::string path = temporary.path;
   const uint64_t prefix_length =
       temporary.records.empty() ? 0 : temporary.records.back().record.GetChunkEnd();
-  absl::Status status = co_await BuildReplica(content, sources, temporary);
+  absl::Status status = co_await writer_.BuildReplica(content, sources, temporary);
   if (status.ok()) {
-    status = co_await InstallCompleteReplica(content, path, complete_name, prefix_length);
+    status =
+        co_await installer_.InstallCompleteReplica(content, path, complete_name, prefix_length);
     // Unless the job was interrupted, a failure is that of the file or the disk.
     if (CheckActive().ok()) temporary.records.clear();
   }
@@ -187,67 +156,6 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   co_return absl::UnavailableError(status.message());
 }
 
-Task<absl::Status> RepairJob::InstallReplica(ReplicaStore::Installation installation) {
-  CO_RETURN_IF_ERROR(co_await WaitUntilActive());
-  co_return co_await disk_.store.InstallReplica(std::move(installation),
-                                                [this] { return CheckActive(); });
-}
-
-Task<absl::Status> RepairJob::InstallCompleteReplica(proto::ChunkSummary committed,
-                                                     std::string path, ReplicaName name,
-                                                     uint64_t prefix_length) {
-  // The checksums of the prefix are from memory, and its bytes can be many attempts old.
-  if (prefix_length > 0) {
-    CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, prefix_length));
-  }
-  ReplicaStore::Installation installation{
-      .temporary_path = path, .name = name, .keeps_later_bytes = committed.keeps_later_bytes()};
-  const absl::Status status = co_await InstallReplica(installation);
-  if (!absl::IsAlreadyExists(status)) co_return status;
-  if (prefix_length == 0 || prefix_length < name.length) {
-    CO_RETURN_IF_ERROR(co_await VerifyTemporaryFile(committed, path, name, name.length));
-  }
-  installation.kind = ReplicaStore::CopyKind::kVerified;
-  co_return co_await InstallReplica(std::move(installation));
-}
-
-Task<absl::Status> RepairJob::VerifyTemporaryFile(proto::ChunkSummary committed, std::string path,
-                                                  ReplicaName name, uint64_t length) {
-  CO_ASSIGN_OR_RETURN(const Inspection inspection,
-                      co_await InspectTemporaryFile(path, name, length));
-  if (!inspection.damaged_ranges.empty() || inspection.has_damaged_metadata ||
-      (length == name.length && inspection.crc32c != committed.crc32c())) {
-    co_return ReportDamagedWrite(path);
-  }
-  co_return absl::OkStatus();
-}
-
-Task<absl::StatusOr<Inspection>> RepairJob::InspectFile(const ReplicaFile& replica,
-                                                        uint64_t length) {
-  return InspectReplica(replica, 0, length,
-                        {.priority = {IoPriority::kRepair, deadline_},
-                         .buffer_budget = &disk_.background_read_buffers,
-                         .deadline = deadline_,
-                         .transfer_bytes = disk_.device.GetTransferBytes()});
-}
-
-Task<absl::StatusOr<Inspection>> RepairJob::InspectTemporaryFile(std::string path, ReplicaName name,
-                                                                 uint64_t length) {
-  // For the read of the index, which is not scheduled by itself.
-  CO_ASSIGN_OR_RETURN(IoQueue::Slot slot, co_await disk_.AdmitRepairIo(kBlockBytes, deadline_));
-  const auto replica = co_await LoadReplicaFromPath(disk_.device, name, std::move(path));
-  slot.reset();
-  // DataLoss would mean that the sources lack a block.
-  if (!replica.ok()) co_return absl::UnavailableError(replica.status().message());
-  co_return co_await InspectFile(**replica, length);
-}
-
-absl::Status RepairJob::ReportDamagedWrite(const std::string& path) {
-  disk_.monitor.GetCorruptionScore().RecordDamagedWrite();
-  return absl::UnavailableError(absl::StrFormat(
-      "the disk returned other bytes than were written: disk=%s path=%s", disk_.path, path));
-}
-
 Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
                                                   RepairSources& sources,
                                                   ReplicaStore::Installation installation) {
@@ -255,7 +163,7 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
   CO_RETURN_IF_ERROR(co_await sources.RemoveUnverifiedLocalFiles(request_.has_listed_replicas()));
   PartialCopy copy(
       server_, disk_, sources, committed,
-      {.batch_bytes = ChooseBatchBytes(),
+      {.batch_bytes = writer_.ChooseBatchBytes(),
        .record_bytes = record_bytes_,
        .piece_bytes = GetPieceBytes(committed.chunk_id()),
        .deadline = deadline_,
@@ -264,16 +172,16 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
   const uint64_t lost_bytes = committed.length() - copy.GetCopiedBytes();
   if (const ReplicaFile* replica = sources.GetLocalReplica()) {
     CO_ASSIGN_OR_RETURN(const Inspection inspection,
-                        co_await InspectFile(*replica, committed.length()));
+                        co_await installer_.InspectFile(*replica, committed.length()));
     if (inspection.CountDamagedBytes() <= lost_bytes) co_return absl::OkStatus();
   }
   if (installation.expected_generation) {
-    CO_ASSIGN_OR_RETURN(
-        const Inspection inspection,
-        co_await InspectTemporaryFile(path, installation.name, installation.name.length));
-    if (inspection.CountDamagedBytes() != lost_bytes) co_return ReportDamagedWrite(path);
+    CO_ASSIGN_OR_RETURN(const Inspection inspection,
+                        co_await installer_.InspectTemporaryFile(path, installation.name,
+                                                                 installation.name.length));
+    if (inspection.CountDamagedBytes() != lost_bytes) co_return installer_.ReportDamagedWrite(path);
   }
-  co_return co_await InstallReplica(std::move(installation));
+  co_return co_await installer_.InstallReplica(std::move(installation));
 }
 
 uint64_t RepairJob::EstimateFileBytes(ChunkId chunk_id, uint64_t length) const {
@@ -296,6 +204,15 @@ Task<absl::StatusOr<RateLimiter::Permit>> RepairJob::AdmitPiece(ChunkId chunk_id
   remaining_bytes_ -= std::min(remaining_bytes_, file_bytes);
   state_change_.NotifyAll();
   co_return permit;
+}
+
+void RepairJob::RecordSkippedBytes(ChunkId chunk_id, uint64_t length) {
+  remaining_bytes_ -= std::min(remaining_bytes_, EstimateFileBytes(chunk_id, length));
+}
+
+void RepairJob::RecordTransferEnd() {
+  ++transferred_chunk_count_;
+  state_change_.NotifyAll();
 }
 
 void RepairJob::Resume(const proto::LeaderStamp& stamp, uint64_t bytes_per_second) {
@@ -363,177 +280,6 @@ absl::Status RepairJob::CheckActive() const {
     return absl::DeadlineExceededError("repair request has expired");
   }
   return server_.fence.CheckStamp(request_.stamp());
-}
-
-Task<absl::Status> RepairJob::BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
-                                           TemporaryCopy& temporary) {
-  std::deque<RecordHeader> prefix = std::exchange(temporary.records, {});
-  const bool is_resumed = !prefix.empty();
-  Device& device = disk_.device;
-  ReplicaFile replica{
-      .device = device, .chunk_id = committed.chunk_id(), .length = committed.length()};
-  if (!is_resumed) {
-    temporary.initial_failed_flush_count = device.GetFailedFlushCount();
-    CO_ASSIGN_OR_RETURN(temporary.file,
-                        co_await device.OpenFile(temporary.path, OpenMode::kCreateOrTruncate));
-  }
-  replica.initial_failed_flush_count = temporary.initial_failed_flush_count;
-  replica.file = std::move(temporary.file);
-  if (replica.length > record_bytes_) {
-    // Batches are written in any order; this keeps them contiguous on the device.
-    const uint64_t header_bytes = replica.length / record_bytes_ * kSectorBytes;
-    CO_RETURN_IF_ERROR(
-        co_await device.Run(replica.file->Preallocate(0, replica.length + header_bytes)));
-  }
-  std::deque<RecordHeader> resumable_records;
-  // A source can match its own checksums and still be wrong. One rotation consults it last.
-  for (size_t attempt = 1;; ++attempt) {
-    Copy copy{replica.chunk_id, sources, *replica.file, TaskGroup(server_.runtime),
-              TaskGroup(server_.runtime)};
-    // Only a chunk whose attempts keep failing is worth the space, which must not be the reserve.
-    copy.is_resumable =
-        (is_resumed || request_.expects_slow_sources()) && !request_.may_use_reserve();
-    copy.headers = std::exchange(prefix, {});
-    for (const RecordHeader& header : copy.headers)
-      copy.written_offsets.insert(header.record.chunk_offset);
-    remaining_bytes_ -= std::min(
-        remaining_bytes_, EstimateFileBytes(replica.chunk_id, copy.GetLastRecord().GetChunkEnd()));
-    absl::Status status = co_await FetchRecords(copy, replica);
-    if (status.ok()) status = co_await CheckStoredChecksums(replica, committed);
-    if (status.ok()) {
-      // The links are free before the last batch is written.
-      ++transferred_chunk_count_;
-      state_change_.NotifyAll();
-    }
-    co_await copy.batch_writes.Join();
-    const bool is_unreadable = absl::IsDataLoss(copy.status) && !sources.HasSkippedSource();
-    const bool is_disk_error =
-        absl::IsInternal(copy.status) || absl::IsResourceExhausted(copy.status);
-    // The leader cancels a copy to start it again later or faster, often on the same disk.
-    const bool keeps_prefix = copy.is_resumable || (is_cancelled_ && !request_.may_use_reserve());
-    if (keeps_prefix && !copy.status.ok() && !is_unreadable && !is_disk_error) {
-      temporary.records = co_await TruncateToWrittenPrefix(copy);
-      temporary.file = replica.file;
-    }
-    CO_RETURN_IF_ERROR(copy.status);
-    if (status.ok()) {
-      if (keeps_prefix) resumable_records = std::move(copy.headers);
-      break;
-    }
-    // The source of an earlier attempt may be at fault.
-    if (is_resumed) co_return absl::UnavailableError(status.message());
-    if (attempt >= sources.GetSourceCount()) co_return status;
-    sources.RotateSources();
-  }
-  const Buffer index = EncodeIndex(replica.chunk_id, replica.index);
-  device.GetQueue().ChargeRepairBytes(index.size());
-  CO_RETURN_IF_ERROR(co_await device.Run(replica.file->Write(replica.index.GetFileEnd(), {index})));
-  CO_RETURN_IF_ERROR(co_await device.SyncFile(*replica.file));
-  CO_RETURN_IF_ERROR(device.CheckFlushesSince(replica.initial_failed_flush_count));
-  if (!resumable_records.empty()) {
-    temporary.records = std::move(resumable_records);
-    temporary.file = replica.file;
-  }
-  co_return absl::OkStatus();
-}
-
-Task<std::deque<RecordHeader>> RepairJob::TruncateToWrittenPrefix(Copy& copy) {
-  const auto is_written = [&](const RecordHeader& header) {
-    return copy.written_offsets.contains(header.record.chunk_offset);
-  };
-  copy.headers.erase(std::ranges::find_if_not(copy.headers, is_written), copy.headers.end());
-  if (copy.headers.empty()) co_return std::deque<RecordHeader>();
-  // The next attempt can have another record size, and so a shorter file.
-  const absl::Status status =
-      co_await disk_.device.Run(copy.file.Truncate(copy.GetLastRecord().GetFileEnd()));
-  if (!status.ok()) copy.headers.clear();
-  co_return std::move(copy.headers);
-}
-
-uint64_t RepairJob::ChooseBatchBytes() const {
-  const uint64_t bytes =
-      std::min({disk_.device.GetTransferBytes(), kMaxBatchSeconds * request_.bytes_per_second(),
-                ComputeStreamBufferBytes(server_.limits.repair_buffer_bytes,
-                                         server_.repair_destination_ids.count(disk_.id))});
-  return std::max<uint64_t>(bytes / record_bytes_, 1) * record_bytes_;
-}
-
-Task<absl::Status> RepairJob::FetchRecords(Copy& copy, ReplicaFile& replica) {
-  Semaphore::Permit fetch_lock = co_await fetch_mutex_.Acquire();
-  const auto destination = server_.repair_destination_ids.insert(disk_.id);
-  while (copy.GetLastRecord().GetChunkEnd() < replica.length && copy.status.ok()) {
-    co_await StartBatch(copy, replica.length);
-  }
-  server_.repair_destination_ids.erase(destination);
-  fetch_lock.reset();
-  co_await copy.batch_fetches.Join();
-  CO_RETURN_IF_ERROR(copy.status);
-  replica.index = {};
-  for (const RecordHeader& header : copy.headers)
-    replica.index.AddRecord(header.record, header.checksums);
-  co_return absl::OkStatus();
-}
-
-Task<> RepairJob::StartBatch(Copy& copy, uint64_t chunk_length) {
-  const uint64_t start = copy.GetLastRecord().GetChunkEnd();
-  const uint64_t end = std::min(start + ChooseBatchBytes(), chunk_length);
-  // Acquired at once, because jobs with incomplete batches would otherwise deadlock.
-  Semaphore::Permit buffer_permit = co_await disk_.repair_buffers.Acquire(end - start, deadline_);
-  // Nothing is written after the deadline, so a slow source must not fill one batch until then.
-  const TimePoint write_time = server_.runtime.GetTime() + kMaxResumableBatchTime;
-  std::vector<PendingRecord> records;
-  for (uint64_t offset = start; offset < end && copy.status.ok(); offset += record_bytes_) {
-    const Record record = {
-        .file_offset = offset == 0 ? 0 : static_cast<uint32_t>(copy.GetLastRecord().GetFileEnd()),
-        .chunk_offset = static_cast<uint32_t>(offset),
-        .length = static_cast<uint32_t>(std::min(record_bytes_, end - offset))};
-    co_await StartRecord(copy, records.emplace_back(&copy.headers.emplace_back(record)));
-    if (copy.is_resumable && server_.runtime.GetTime() >= write_time) break;
-  }
-  copy.batch_fetches.Spawn(FinishBatch(copy, std::move(records), std::move(buffer_permit)));
-}
-
-Task<> RepairJob::StartRecord(Copy& copy, PendingRecord& pending) {
-  const uint64_t end = pending.header->record.GetChunkEnd();
-  const uint64_t piece_bytes = GetPieceBytes(copy.chunk_id);
-  for (uint64_t offset = pending.header->record.chunk_offset; offset < end; offset += piece_bytes) {
-    const uint64_t length = std::min(piece_bytes, end - offset);
-    auto permit = co_await AdmitPiece(copy.chunk_id, length);
-    copy.status.Update(permit.status());
-    if (!copy.status.ok()) break;
-    pending.pieces.push_back(StartTask(
-        server_.runtime, ReadPiece(copy.sources, copy.status, offset, length, *std::move(permit))));
-  }
-}
-
-Task<> RepairJob::FinishBatch(Copy& copy, std::vector<PendingRecord> records,
-                              Semaphore::Permit buffer_permit) {
-  RecordBatch batch(copy.chunk_id);
-  std::vector<uint32_t> record_offsets;
-  bool is_consecutive = true;
-  for (const auto& [header, pieces] : records) {
-    std::vector<Buffer> parts;
-    for (const auto& pending_piece : pieces) {
-      absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
-      if (piece.ok()) parts.push_back(*std::move(piece));
-    }
-    if (!copy.status.ok() && !copy.is_resumable) continue;
-    const Buffer data = Buffer::Concatenate(parts);
-    is_consecutive &= data.size() == header->record.length;
-    if (!is_consecutive) continue;
-    header->checksums = batch.AddRecord(header->record, data);
-    record_offsets.push_back(header->record.chunk_offset);
-  }
-  if (!copy.status.ok() && !copy.is_resumable) co_return;
-  copy.batch_writes.Spawn(
-      WriteBatch(copy, std::move(batch), std::move(record_offsets), std::move(buffer_permit)));
-}
-
-Task<> RepairJob::WriteBatch(Copy& copy, RecordBatch batch, std::vector<uint32_t> record_offsets,
-                             [[maybe_unused]] Semaphore::Permit buffer_permit) {
-  const absl::Status status = co_await batch.WriteRecords(server_, disk_, copy.file, deadline_);
-  if (status.ok()) copy.written_offsets.insert(record_offsets.begin(), record_offsets.end());
-  copy.status.Update(status);
 }
 
 }  // namespace rackfs

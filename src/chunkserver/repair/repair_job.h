@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,9 +9,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
-#include "chunkserver/repair/record_batch.h"
+#include "chunkserver/repair/copy_installer.h"
+#include "chunkserver/repair/copy_writer.h"
 #include "chunkserver/repair/repair_sources.h"
-#include "chunkserver/replica/replica_format.h"
 
 namespace rackfs {
 
@@ -20,7 +19,7 @@ namespace rackfs {
 // request; the writes, sync and rename of one chunk overlap the fetches of the next.
 //
 // Lifetime: `server` and `disk` must outlive the job, and the job its calls.
-class RepairJob {
+class RepairJob final : private CopyControl {
  public:
   RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairReplicasRequest request,
             TimePoint deadline);
@@ -50,55 +49,20 @@ class RepairJob {
       const proto::RepairReplicasRequest& request);
 
  private:
-  struct Copy;
-  struct PendingRecord {
-    RecordHeader* header;
-    std::vector<Promise<absl::StatusOr<Buffer>>> pieces;
-  };
+  absl::Status CheckActive() const override;
+  Task<absl::Status> WaitUntilActive() override;
+  bool IsCancelled() const override { return is_cancelled_; }
+  // Returns a power of two whose share in the file is about `piece_bytes_`.
+  uint64_t GetPieceBytes(ChunkId chunk_id) const override;
+  Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(ChunkId chunk_id, uint64_t length) override;
+  void RecordSkippedBytes(ChunkId chunk_id, uint64_t length) override;
+  void RecordTransferEnd() override;
 
-  absl::Status CheckActive() const;
-  // Pauses until Resume() if the stamp is superseded, and returns CheckActive().
-  Task<absl::Status> WaitUntilActive();
-  // Continues after the records of `temporary`, and leaves those there that a later attempt can
-  // continue. `sources` and `temporary` must outlive the call.
-  Task<absl::Status> BuildReplica(proto::ChunkSummary committed, RepairSources& sources,
-                                  TemporaryCopy& temporary);
-  // Truncates the file of the failed `copy` after its first consecutive written records, and
-  // returns those.
-  Task<std::deque<RecordHeader>> TruncateToWrittenPrefix(Copy& copy);
-  Task<absl::Status> InstallReplica(ReplicaStore::Installation installation);
-  // Reads back the `prefix_length` bytes of earlier attempts, and the whole file before it replaces
-  // another one.
-  Task<absl::Status> InstallCompleteReplica(proto::ChunkSummary committed, std::string path,
-                                            ReplicaName name, uint64_t prefix_length);
-  // Reads `length` bytes of the complete copy at `path`. Returns Unavailable if they are damaged,
-  // or are the whole chunk and contradict the CRC of `committed`.
-  Task<absl::Status> VerifyTemporaryFile(proto::ChunkSummary committed, std::string path,
-                                         ReplicaName name, uint64_t length);
-  // Reads `length` bytes of `replica`, which must outlive the call, within the repair share.
-  Task<absl::StatusOr<Inspection>> InspectFile(const ReplicaFile& replica, uint64_t length);
-  // Inspects `length` bytes of the temporary file at `path` as the next process would find it.
-  Task<absl::StatusOr<Inspection>> InspectTemporaryFile(std::string path, ReplicaName name,
-                                                        uint64_t length);
-  absl::Status ReportDamagedWrite(const std::string& path);
   // Returns OK once the disk durably holds a damaged replica of the committed chunk.
   Task<absl::Status> StorePartialReplica(proto::ChunkSummary committed, RepairSources& sources,
                                          ReplicaStore::Installation installation);
   // Returns the share of `length` bytes of a chunk in the expected size of its file.
   uint64_t EstimateFileBytes(ChunkId chunk_id, uint64_t length) const;
-  // Returns a power of two whose share in the file is about `piece_bytes_`.
-  uint64_t GetPieceBytes(ChunkId chunk_id) const;
-  Task<absl::StatusOr<RateLimiter::Permit>> AdmitPiece(ChunkId chunk_id, uint64_t length);
-  // A batch is one write to the disk. Returns a multiple of `record_bytes_`.
-  uint64_t ChooseBatchBytes() const;
-  // Sets the index of `replica`. Writes may still be running in `copy`, also after an error.
-  Task<absl::Status> FetchRecords(Copy& copy, ReplicaFile& replica);
-  Task<> StartBatch(Copy& copy, uint64_t chunk_length);
-  Task<> StartRecord(Copy& copy, PendingRecord& pending);
-  Task<> FinishBatch(Copy& copy, std::vector<PendingRecord> records,
-                     Semaphore::Permit buffer_permit);
-  Task<> WriteBatch(Copy& copy, RecordBatch batch, std::vector<uint32_t> record_offsets,
-                    Semaphore::Permit buffer_permit);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -111,8 +75,8 @@ class RepairJob {
   const uint64_t piece_bytes_;
   // Bounds the chunks that have a temporary file.
   Semaphore chunk_slots_;
-  // Held while the fetches of one chunk are started.
-  Semaphore fetch_mutex_;
+  CopyWriter writer_;
+  CopyInstaller installer_;
   Semaphore continuation_slots_;
   // For each chunk with an expected file size, the ratio of that size to its length.
   absl::btree_map<ChunkId, double> file_size_ratios_;
