@@ -1,6 +1,6 @@
 rackfs_add_module(chunkserver
-  SUBDIRECTORIES disk repair replica service
-  DEPENDS rackfs_protocol
+  SUBDIRECTORIES disk parity repair replica service
+  DEPENDS rackfs_erasure rackfs_protocol
   TEST_DEPENDS rackfs_simulated_runtime)
 
 add_executable(chunkserver_benchmark chunkserver_benchmark_main.cc)

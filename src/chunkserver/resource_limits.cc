@@ -47,6 +47,7 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
       std::max(3 * unit_bytes / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
   return {.request_bytes = 6 * unit_bytes,
           .write_stream_bytes = 10 * unit_bytes,
+          .stripe_bytes = unit_bytes,
           .incoming_connection_count = connection_count,
           .outgoing_connection_count = std::min(connection_count / 2, kMaxOutgoingConnectionCount),
           .read_stream_bytes = std::max(5 * unit_bytes / disk_count, 3 * kMaxFrameBytes),

@@ -13,6 +13,8 @@ struct ResourceLimits {
   uint64_t request_bytes = 0;
   // For the frames that have a credit.
   uint64_t write_stream_bytes = 0;
+  // For the members that are being encoded or decoded.
+  uint64_t stripe_bytes = 0;
   size_t incoming_connection_count = 0;
   size_t outgoing_connection_count = 0;
 

@@ -61,6 +61,7 @@ struct ServerContext {
   // As in ProbeLinkResponse.
   Duration uplink_cost{};
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};
+  Semaphore stripe_buffers{runtime, limits.stripe_bytes};
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;
   ClientTrafficLimiter client_traffic_limiter;

@@ -43,5 +43,7 @@ inline constexpr Method<proto::AssembleReplicaRequest, proto::AssembleReplicaRes
     kAssembleReplicaMethod{318, "AssembleReplica", MethodAccess::kServer};
 inline constexpr Method<proto::RenewDiskIdRequest, google::protobuf::Empty> kRenewDiskIdMethod{
     319, "RenewDiskId", MethodAccess::kServer};
+inline constexpr Method<proto::ComputeStripeRequest, proto::ComputeStripeResponse>
+    kComputeStripeMethod{330, "ComputeStripe", MethodAccess::kServer};
 
 }  // namespace rackfs

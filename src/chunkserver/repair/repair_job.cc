@@ -6,6 +6,7 @@
 
 #include "chunkserver/repair/partial_copy.h"
 #include "chunkserver/replica/replica_sealer.h"
+#include "protocol/stripe_layout.h"
 
 namespace rackfs {
 namespace {
@@ -26,9 +27,15 @@ constexpr uint64_t kSlowSourceRunningBytes = 16 * kSlowSourcePieceBytes;
 // A failed attempt keeps only whole records. Their headers take 3% of the file.
 constexpr uint64_t kSlowSourceRecordBytes = 128 * kKiB;
 
+// Returns the bytes that the job may have to fetch for each byte of a chunk.
+uint64_t CountInputs(const proto::RepairReplicasRequest& request) {
+  return request.has_stripe() ? CountDataMembers(request.stripe()) : 1;
+}
+
 RateLimit GetRequestLimit(const ChunkserverSettings& settings,
                           const proto::RepairReplicasRequest& request) {
-  RateLimit limit = GetRepairRateLimit(settings, request.bytes_per_second());
+  RateLimit limit = GetRepairRateLimit(
+      settings, std::max<uint64_t>(request.bytes_per_second() / CountInputs(request), 1));
   if (request.expects_slow_sources()) {
     limit.max_running_bytes = std::min(limit.max_running_bytes, kSlowSourceRunningBytes);
   }
@@ -76,6 +83,9 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
   for (const proto::ReplicaLocation& location : request_.sources()) {
     remote_sources_.push_back({location});
   }
+  if (request_.has_stripe()) {
+    stripe_reader_.emplace(server, disk, request_.stripe(), request_.bytes_per_second(), deadline);
+  }
 }
 
 Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
@@ -97,6 +107,10 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   RepairSources sources(server_, disk_, name.chunk_id, remote_sources_, request_limiter_,
                         deadline_);
   sources.SetContinuationSlots(continuation_slots_);
+  if (stripe_reader_) {
+    sources.SetDecoder(
+        std::bind_front(&StripeReader::DecodeRange, &*stripe_reader_, name.chunk_id));
+  }
   if (file_size_ratios_.contains(name.chunk_id)) {
     // The margin is for the record headers of an ordinary replica.
     sources.SetMaxFileBytes(EstimateFileBytes(name.chunk_id, name.length) * 9 / 8 + kBlockBytes);
@@ -219,6 +233,7 @@ void RepairJob::Resume(const proto::LeaderStamp& stamp, uint64_t bytes_per_secon
   *request_.mutable_stamp() = stamp;
   request_.set_bytes_per_second(bytes_per_second);
   request_limiter_.SetLimit(GetRequestLimit(server_.options.settings, request_));
+  if (stripe_reader_) stripe_reader_->SetRate(bytes_per_second);
   resume_deadline_.reset();
   state_change_.NotifyAll();
 }
@@ -244,7 +259,7 @@ Task<absl::StatusOr<proto::ReplicaOutcomes>> RepairJob::WaitForReply(
     const proto::RepairReplicasRequest& request) {
   const bool is_early = request.max_remaining_bytes() > 0;
   const auto is_reply_due = [&] {
-    if (is_early) return remaining_bytes_ <= request.max_remaining_bytes();
+    if (is_early) return remaining_bytes_ <= request.max_remaining_bytes() / CountInputs(request_);
     return request.has_max_remaining_bytes() && transferred_chunk_count_ == request_.chunks_size();
   };
   while (!outcomes_ && !is_reply_due()) {

@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
+#include "chunkserver/parity/stripe_reader.h"
 #include "chunkserver/repair/copy_installer.h"
 #include "chunkserver/repair/copy_writer.h"
 #include "chunkserver/repair/repair_sources.h"
@@ -69,6 +70,7 @@ class RepairJob final : private CopyControl {
   proto::RepairReplicasRequest request_;
   const TimePoint deadline_;
   std::vector<RemoteSource> remote_sources_;
+  std::optional<StripeReader> stripe_reader_;
   RateLimiter request_limiter_;
   // A record consists of pieces, each of which is one read from a source.
   const uint64_t record_bytes_;

@@ -71,9 +71,16 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t 
       continuation_slot = co_await continuation_slots_->Acquire(1, deadline_);
     }
     uint64_t unreadable_end = end;
-    CO_ASSIGN_OR_RETURN(Buffer part,
-                        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end));
-    parts.push_back(std::move(part));
+    absl::StatusOr<Buffer> part =
+        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
+    if (absl::IsDataLoss(part.status()) && decoder_) {
+      // The fetches of the decoder need ingress permits of their own.
+      ingress_permit.reset();
+      continuation_slot.reset();
+      part = co_await DecodePrefix(offset, unreadable_end - offset);
+    }
+    CO_RETURN_IF_ERROR(part.status());
+    parts.push_back(*std::move(part));
   }
   co_return Buffer::Concatenate(parts);
 }
@@ -96,7 +103,15 @@ Task<std::vector<ChunkFragment>> RepairSources::ReadIntactFragments(uint64_t off
   co_return fragments;
 }
 
-void RepairSources::RotateSources() { std::ranges::rotate(sources_, sources_.begin() + 1); }
+void RepairSources::RotateSources() {
+  std::ranges::rotate(sources_, sources_.begin() + 1);
+  if (++rotation_count_ < sources_.size() || !decoder_) return;
+  for (Source& source : sources_) source.is_absent = true;
+}
+
+absl::Status RepairSources::ClassifyError(const absl::Status& status) const {
+  return !status.ok() && has_skipped_source_ ? absl::UnavailableError(status.message()) : status;
+}
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
                                                        RateLimiter::Permit& ingress_permit,
@@ -201,6 +216,12 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   // The source has verified what it sent, so its replica is not at fault.
   if (range.data.empty()) co_return absl::UnavailableError("fetched block was damaged in transit");
   co_return std::move(range.data);
+}
+
+Task<absl::StatusOr<Buffer>> RepairSources::DecodePrefix(uint64_t offset, uint64_t length) {
+  absl::StatusOr<Buffer> data = co_await decoder_(offset, GetBlockLength(offset, length));
+  has_skipped_source_ |= IsTransient(data.status());
+  co_return data;
 }
 
 absl::Status RepairSources::RefuseFile(uint64_t file_bytes) {

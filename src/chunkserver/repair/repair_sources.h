@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -33,6 +34,9 @@ struct ChunkFragment {
 // Lifetime: the arguments of the constructor must outlive it, and it must outlive its calls.
 class RepairSources {
  public:
+  // Returns a range within one block, which only the CRC of the whole chunk verifies.
+  using Decoder = std::function<Task<absl::StatusOr<Buffer>>(uint64_t offset, uint64_t length)>;
+
   // The caller paces its reads with `request_limiter`, to which this adds their retransmissions.
   RepairSources(ServerContext& server, ServedDisk& disk, ChunkId chunk_id,
                 std::vector<RemoteSource>& remote_sources, RateLimiter& request_limiter,
@@ -42,6 +46,9 @@ class RepairSources {
   // outlive this object. A source sends tiny records in many short replies, and ranges that took
   // turns would all be incomplete at the deadline.
   void SetContinuationSlots(Semaphore& slots) { continuation_slots_ = &slots; }
+
+  // Makes `decoder` the last source of ReadRange().
+  void SetDecoder(Decoder decoder) { decoder_ = std::move(decoder); }
 
   // A read that needs a file whose records occupy more than `max_file_bytes` fails as transient.
   void SetMaxFileBytes(uint64_t max_file_bytes) { max_file_bytes_ = max_file_bytes; }
@@ -79,12 +86,15 @@ class RepairSources {
   // Null unless the replica on the destination disk is a source.
   const ReplicaFile* GetLocalReplica() const { return local_replica_.get(); }
 
-  // Moves the first source to the end. No read may be running.
+  // Moves the first source to the end. After a whole cycle, only the decoder is read. No read may
+  // be running.
   void RotateSources();
-  size_t GetSourceCount() const { return sources_.size(); }
+  size_t GetSourceCount() const { return sources_.size() + (decoder_ ? 1 : 0); }
 
   // True if a transient error may have kept a source from supplying intact blocks.
   bool HasSkippedSource() const { return has_skipped_source_; }
+  // Returns the result of a read, with Unavailable for an error if HasSkippedSource().
+  absl::Status ClassifyError(const absl::Status& status) const;
 
  private:
   struct Source {
@@ -104,6 +114,7 @@ class RepairSources {
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
                                           uint64_t& unreadable_end);
+  Task<absl::StatusOr<Buffer>> DecodePrefix(uint64_t offset, uint64_t length);
   absl::Status RefuseFile(uint64_t file_bytes);
 
   ServerContext& server_;
@@ -114,6 +125,8 @@ class RepairSources {
   Semaphore* continuation_slots_ = nullptr;
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
+  Decoder decoder_;
+  size_t rotation_count_ = 0;
   // Empty if it is not known.
   proto::ChunkSummary committed_;
   bool requires_committed_checksums_ = false;

@@ -31,7 +31,8 @@ Task<absl::StatusOr<proto::AssembleReplicaResponse>> ReplicaAssembler::AppendPie
   const Buffer data = Buffer::Allocate(length);
   co_await FetchPieces(data);
   CO_RETURN_IF_ERROR(fetch_status_);
-  CO_RETURN_IF_ERROR(co_await WriteData(data, std::move(buffer_permit)));
+  CO_RETURN_IF_ERROR(co_await AppendInBackground(disk_, request_.chunk_id(), request_.offset(),
+                                                 data, std::move(buffer_permit), deadline_));
 
   proto::AssembleReplicaResponse response;
   std::string_view remainder = data.GetView();
@@ -92,21 +93,20 @@ Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer 
   const absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, output.size());
   permit.reset();
   // DataLoss tells the leader not to try this source again.
-  fetch_status_.Update(!data.ok() && sources.HasSkippedSource()
-                           ? absl::UnavailableError(data.status().message())
-                           : data.status());
+  fetch_status_.Update(sources.ClassifyError(data.status()));
   if (data.ok()) std::ranges::copy(data->GetView(), output.data());
 }
 
-Task<absl::Status> ReplicaAssembler::WriteData(Buffer data, Semaphore::Permit buffer_permit) {
-  const uint64_t offset = request_.offset();
+Task<absl::Status> AppendInBackground(ServedDisk& disk, ChunkId chunk_id, uint64_t offset,
+                                      Buffer data, Semaphore::Permit buffer_permit,
+                                      TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const auto slot,
-                      co_await disk_.AdmitRepairIo(data.size() + kSectorBytes, deadline_));
+                      co_await disk.AdmitRepairIo(data.size() + kSectorBytes, deadline));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaWriter> writer,
-                      disk_.store.GetWriter(request_.chunk_id(), offset));
+                      disk.store.GetWriter(chunk_id, offset));
   CO_RETURN_IF_ERROR(writer->Append(offset, data, ComputeBlockChecksums(offset, data.GetView()),
                                     std::move(buffer_permit)));
-  co_return co_await writer->WaitUntilDurable(offset + data.size(), deadline_);
+  co_return co_await writer->WaitUntilDurable(offset + data.size(), deadline);
 }
 
 }  // namespace rackfs

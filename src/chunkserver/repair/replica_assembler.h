@@ -29,7 +29,6 @@ class ReplicaAssembler {
   absl::StatusOr<uint64_t> ValidateRequest() const;
   Task<> FetchPieces(Buffer data);
   Task<> FetchRange(const Piece& piece, uint64_t offset, Buffer output, RateLimiter::Permit permit);
-  Task<absl::Status> WriteData(Buffer data, Semaphore::Permit buffer_permit);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -39,5 +38,11 @@ class ReplicaAssembler {
   // The first error of a fetch.
   absl::Status fetch_status_;
 };
+
+// Appends `data` to an unsealed replica within the repair share of `disk`, which must outlive the
+// call, and syncs it. Offset zero creates the replica. The write holds `buffer_permit`.
+Task<absl::Status> AppendInBackground(ServedDisk& disk, ChunkId chunk_id, uint64_t offset,
+                                      Buffer data, Semaphore::Permit buffer_permit,
+                                      TimePoint deadline);
 
 }  // namespace rackfs

@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "chunkserver/parity/stripe_computation.h"
 #include "chunkserver/repair/repair_job_table.h"
 #include "chunkserver/repair/replica_assembler.h"
 #include "chunkserver/replica/replica_inspector.h"
@@ -279,6 +280,7 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> job
                                              Message<proto::RepairReplicasRequest> request) {
   const proto::RepairReplicasRequest& header = request.header;
   CO_RETURN_IF_ERROR(ValidatePacedRequest(header));
+  if (header.has_stripe()) CO_RETURN_IF_ERROR(ValidateStripeLayout(header.stripe()));
   std::shared_ptr<RepairJob> job;
   if (header.cancels_job()) {
     // A cancellation changes no file, so it also works on a stalled disk.
@@ -300,14 +302,26 @@ Reply<proto::ReplicaOutcomes> RepairReplicas(std::shared_ptr<RepairJobTable> job
   co_return Message{std::move(reply)};
 }
 
+// Puts an error into the reply, where it does not count against this server.
+template <typename Response>
+Message<Response> EmbedError(const absl::StatusOr<Response>& response) {
+  Message reply{response.value_or(Response())};
+  if (!response.ok()) *reply.header.mutable_error() = EncodeError(response.status());
+  return reply;
+}
+
 Reply<proto::AssembleReplicaResponse> AssembleReplica(
     ServerContext& server, RequestContext context, Message<proto::AssembleReplicaRequest> request) {
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, request.header));
   ReplicaAssembler assembler(server, *disk, request.header, context.deadline);
-  const absl::StatusOr<proto::AssembleReplicaResponse> response = co_await assembler.AppendPieces();
-  Message reply{response.value_or(proto::AssembleReplicaResponse())};
-  if (!response.ok()) *reply.header.mutable_error() = EncodeError(response.status());
-  co_return reply;
+  co_return EmbedError(co_await assembler.AppendPieces());
+}
+
+Reply<proto::ComputeStripeResponse> ComputeStripe(ServerContext& server, RequestContext context,
+                                                  Message<proto::ComputeStripeRequest> request) {
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, co_await AdmitCommand(server, request.header));
+  co_return EmbedError(
+      co_await ComputeStripeRange(server, *disk, request.header, context.deadline));
 }
 
 // Ends the work of a request early enough for its outcomes to reach the leader.
@@ -327,6 +341,7 @@ void RegisterLeaderHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kListReplicasMethod, bind_server(ListReplicas));
   rpc_server.RegisterHandler(kCollectFindingsMethod, bind_server(CollectFindings));
   rpc_server.RegisterHandler(kAssembleReplicaMethod, WithReplyMargin(server, AssembleReplica));
+  rpc_server.RegisterHandler(kComputeStripeMethod, WithReplyMargin(server, ComputeStripe));
   rpc_server.RegisterHandler(kSealReplicasMethod, WithReplyMargin(server, SealReplicas));
   rpc_server.RegisterHandler(kDeleteReplicasMethod, WithReplyMargin(server, DeleteReplicas));
   rpc_server.RegisterHandler(kVerifyReplicasMethod, WithReplyMargin(server, VerifyReplicas));

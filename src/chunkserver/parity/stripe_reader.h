@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "chunkserver/repair/repair_sources.h"
+#include "erasure/reed_solomon.h"
+#include "proto/parity.pb.h"
+
+namespace rackfs {
+
+// Returns InvalidArgument unless `layout` has a valid code and valid lengths.
+absl::Status ValidateStripeLayout(const proto::StripeLayout& layout);
+
+// Fetches ranges of the members of a stripe, and computes other members from them. It stays within
+// its rate, the background caps of the server and ServerContext::stripe_buffers.
+//
+// Calls may overlap. They return DataLoss if the stored members do not suffice, and another error
+// if a repetition may succeed. A range is at most kBlockBytes long.
+//
+// Lifetime: `server` and `disk` must outlive the reader, and it must outlive its calls.
+class StripeReader {
+ public:
+  struct Slice {
+    // For each member, the part of the range that is within its length.
+    std::vector<Buffer> members;
+    Semaphore::Permit buffer_permit;
+  };
+
+  // `layout` must be valid. `bytes_per_second` is the payload rate of all fetches together.
+  StripeReader(ServerContext& server, ServedDisk& disk, const proto::StripeLayout& layout,
+               uint64_t bytes_per_second, TimePoint deadline);
+
+  void SetRate(uint64_t bytes_per_second);
+  // Returns the length of a range that keeps the pacing smooth.
+  uint64_t ChooseSliceBytes() const;
+  // See RateLimiter::WaitUntilIdle().
+  Task<> WaitUntilIdle() { return limiter_.WaitUntilIdle(deadline_); }
+
+  // Reads every member that has sources, and computes the others. Fails if one cannot be read, or
+  // if they contradict each other or the zeros after the end of a member.
+  Task<absl::StatusOr<Slice>> ReadSlice(uint64_t offset, uint64_t length);
+
+  // Computes a range of the member `chunk_id` from as few others as possible. The caller must
+  // compare the whole member with its committed CRC before it uses any of it.
+  Task<absl::StatusOr<Buffer>> DecodeRange(ChunkId chunk_id, uint64_t offset, uint64_t length);
+
+ private:
+  struct Member {
+    proto::ChunkSummary chunk;
+    std::vector<RemoteSource> sources;
+    // The latest read has failed, so a decoding tries the member last.
+    bool is_failing = false;
+  };
+
+  Task<absl::StatusOr<Semaphore::Permit>> AcquireBuffers(uint64_t length);
+  // Stores the members that can be read in `buffers`, which must outlive the call. Returns the
+  // error of another one, preferring a transient error.
+  Task<absl::Status> FetchMembers(std::vector<size_t> indexes, uint64_t offset, uint64_t length,
+                                  MemberBuffers& buffers);
+  Task<absl::StatusOr<Buffer>> FetchMember(size_t index, uint64_t offset, uint64_t length);
+
+  ServerContext& server_;
+  ServedDisk& disk_;
+  const ReedSolomonCode code_;
+  const TimePoint deadline_;
+  RateLimiter limiter_;
+  std::vector<Member> members_;
+};
+
+}  // namespace rackfs
