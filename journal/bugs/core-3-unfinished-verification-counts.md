@@ -16,7 +16,8 @@ refusals had lowered the rate by a factor of 1,000. `SlowScrubTest.RefusalsDoNot
 
 **Rejected.** Marking the replica as damaged after some timeouts: a disk that is only busy would then start repairs.
 
-**Remains.** A failover forgets these replicas until the next pass, and a file's `verified_since` does not include them.
+**Second fix.** A failover forgot these replicas until the next pass, and a file's `verified_since` did not include them. From feature level 3, the command that advances the cursor logs them, and both use that list.
+`scrub_deadline_test.cc` checks both after a restart of the master.
 
 **Tests.** The other two cases of `SlowScrubTest` failed before the fix. Three earlier versions did not discriminate: with a 1 MiB chunk or a much slower
 disk the whole request timed out, so the cursor never moved, and a descriptor limit did not stop the verification.

@@ -11,3 +11,5 @@ because a result tells the client that no earlier attempt will take effect.
 **Test.** `FaultyClientTest.BudgetOfAnotherTeamFailsOnlyItsPartOfABatch`.
 
 **Cost and limits.** A retry after a failover can see the placeholder's error, an invalid path.
+**Final fix.** The placeholder carries the refusal, which level 4 records as the result (`FaultyClientTest.RetryOfARefusedPartOfABatchRepeatsTheRefusal`). It is a field beside the operation, so level 3
+ignores it and the leader needs no branch for the level.

@@ -221,6 +221,25 @@ TEST_F(FaultyClientTest, BudgetOfAnotherTeamFailsOnlyItsPartOfABatch) {
   EXPECT_OK(results[1]);
 }
 
+TEST_F(FaultyClientTest, RetryOfARefusedPartOfABatchRepeatsTheRefusal) {
+  StartFaultyClient();
+  const absl::Status refusal =
+      MutateInBatch({StrFormat("create_directory {path: '/%s'}", std::string(64 * kKiB, 'a'))})[0];
+  ASSERT_THAT(refusal.message(), HasSubstr("the path of the request is too long"));
+
+  // The leader admits this attempt, as it does after a refusal for a budget that has been freed.
+  --batch_sequence_;
+  EXPECT_EQ(MutateInBatch({"create_directory {path: '/faulty/new'}"})[0], refusal);
+}
+
+TEST_F(FaultyClientTest, ClientCannotLogARefusal) {
+  StartFaultyClient();
+  const std::string request = "create_directory {path: '/faulty/new'} refusal {}";
+
+  EXPECT_THAT(Mutate(request).status().message(), HasSubstr("only a leader"));
+  EXPECT_THAT(MutateInBatch({request})[0].message(), HasSubstr("only a leader"));
+}
+
 TEST_F(FaultyClientTest, MutationDoesNotRenewTheSessionOfAnotherTeam) {
   StartFaultyClient();
   const ClientNode holder = cluster_->StartClient("holder");

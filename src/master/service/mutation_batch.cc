@@ -25,6 +25,7 @@ bool MutationBatch::RefuseMutations(
     if (refusals_.contains(index) || !IsBatchable(mutation)) continue;
     absl::Status status = check(mutation);
     if (status.ok()) continue;
+    *mutation.mutable_refusal() = EncodeError(status);
     refusals_.emplace(index, std::move(status));
     // Its path is empty.
     mutation.mutable_create_directory()->Clear();

@@ -16,8 +16,9 @@ namespace rackfs {
 // The mutations of one batch at the leader, which may refuse some of them without failing the rest.
 //
 // A result in a batch tells the client that no earlier attempt will take effect, so a refusal must
-// be logged. The refused operation is therefore replaced with one that fails at every feature
-// level, and afterwards that failure is replaced with the refusal.
+// be logged. From feature level 4, the state machine records MutationRequest.refusal as the result.
+// Level 3 ignores that field, so the refused operation is also replaced with one that fails, and
+// afterwards that failure is replaced with the refusal.
 class MutationBatch {
  public:
   // A malformed message becomes an empty mutation, which the state machine refuses.

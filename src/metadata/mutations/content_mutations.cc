@@ -243,10 +243,20 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
   RETURN_IF_ERROR(CheckFileRange(0, request.size()));
   const uint64_t size = tables_.inodes[file.slot].GetFile().extents.GetSize();
   if (request.size() > size) RETURN_IF_ERROR(CheckGrowth(file, request.size(), 1));
+  EncodedAttributes attributes;
+  if (!request.set_attributes().empty()) {
+    ASSIGN_OR_RETURN(attributes, EncodeAttributes(request.set_attributes(),
+                                                  tables_.inodes[file.slot].attributes));
+  }
+
   if (request.size() != size) {
     tree_.ModifyContent(file.slot, /*is_rewrite=*/request.size() < size, [&](ExtentList& list) {
       tables_.extents.ResizeList(list, request.size());
     });
+  }
+  if (attributes) tree_.SetAttributes(file.slot, std::move(attributes));
+  if (request.has_modification_time_unix_ns()) {
+    tree_.ModifyInode(file.slot).modification_time_unix_ns = request.modification_time_unix_ns();
   }
   SetContentResult(file);
   return absl::OkStatus();

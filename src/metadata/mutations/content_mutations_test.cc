@@ -49,6 +49,28 @@ TEST_F(ContentTest, AppendRequiresExpectedSizeAndVersion) {
   EXPECT_THAT(CommitData(append, 5), HasReason(ErrorReason::kFileChanged));
 }
 
+TEST_F(ContentTest, TruncationChangesSizeAndAttributesAtomically) {
+  ApplyText("cluster {raise_feature_level {feature_level: 4}}");
+  ASSERT_OK(PutFile("/f", 10));
+  const auto truncate_file = [&](uint64_t size, const std::string& value) {
+    return Mutate(
+        StrFormat("truncate {file {path: '/f'} size: %d set_attributes {key: 'mode' value: '%s'} "
+                  "modification_time_unix_ns: 7}",
+                  size, value));
+  };
+  EXPECT_FALSE(truncate_file(kMaxFileBytes + 1, "755").ok());
+  EXPECT_FALSE(truncate_file(3, std::string(kMaxAttributeBytes + 1, 'x')).ok());
+  ASSERT_OK_AND_ASSIGN(const proto::FileInfo unchanged, GetFileInfo("/f"));
+  EXPECT_EQ(unchanged.size(), 10U);
+  EXPECT_THAT(unchanged.attributes(), IsEmpty());
+
+  ASSERT_OK_AND_ASSIGN(const auto response, truncate_file(3, "755"));
+  EXPECT_EQ(response.file().size(), 3U);
+  EXPECT_EQ(response.file().modification_time_unix_ns(), 7);
+  ASSERT_EQ(response.file().attributes_size(), 1);
+  EXPECT_EQ(response.file().attributes(0).value(), "755");
+}
+
 TEST_F(ContentTest, RefusedCommitDoesNotAdvanceItsChunk) {
   const ChunkId chunk_id = AllocateChunk();
   EXPECT_THAT(CommitBytes("create {path: '/missing/f'}", chunk_id, 0, "data"),

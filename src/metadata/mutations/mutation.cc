@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include "common/error_proto.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutations/request_checks.h"
@@ -30,6 +31,7 @@ absl::Status MakeFileChangedError(const std::string& message) {
 
 absl::Status Mutation::Execute(const proto::MutationRequest& request) {
   using Request = proto::MutationRequest;
+  if (request.has_refusal()) return DecodeError(request.refusal());
   switch (request.operation_case()) {
     case Request::kAllocateChunks:
       return AllocateChunks(request.allocate_chunks());

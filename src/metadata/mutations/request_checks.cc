@@ -131,6 +131,7 @@ absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::Mutatio
 
 absl::Status CheckLoggable(const Tables& tables, TeamId caller,
                            const proto::MutationRequest& request) {
+  if (request.has_refusal()) return absl::InvalidArgumentError("only a leader may set `refusal`");
   if (request.ByteSizeLong() > kMaxStringBytes) RETURN_IF_ERROR(CheckStringLengths(request));
   if (tables.cluster.HasFeatureLevel(kFeatureLevel3) || HasRecordedResult(tables, request)) {
     return absl::OkStatus();

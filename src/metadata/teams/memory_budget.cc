@@ -35,7 +35,7 @@ bool IsCleanupRequest(const Request& request) {
     case Request::kRemove:
       return request.remove().purge();
     case Request::kTruncate:
-      return request.truncate().size() == 0;
+      return request.truncate().size() == 0 && request.truncate().set_attributes().empty();
     case Request::kSetLock:
       return request.set_lock().lock().mode() == proto::FileLock::MODE_UNLOCKED;
     default:
