@@ -56,7 +56,8 @@ class Client {
   Future<absl::Status> Remove(std::string path, RemoveOptions options = {});
   Future<absl::StatusOr<FileInfo>> UpdateFile(FileReference file, FileUpdate update);
   // Shrinks a file, or extends it with a hole.
-  Future<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size);
+  Future<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size,
+                                            TruncateOptions options = {});
   // Copies a file or directory tree as of one instant, without copying data.
   Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
@@ -74,6 +75,11 @@ class Client {
 
   Future<absl::StatusOr<TrashPage>> ListTrash(std::string path, std::string page_token = {});
   Future<absl::StatusOr<FileInfo>> Undelete(std::string path, UndeleteOptions options = {});
+  // Restores the newest entry of each path, such as those of a tree that a mount or S3 has removed
+  // one by one. It replaces nothing. It is not atomic, and a repetition continues after an error.
+  // Returns NotFound if no entry is selected. Memory grows with the number of selected paths.
+  Future<absl::StatusOr<UndeleteTreeResult>> UndeleteTree(std::string path,
+                                                          UndeleteTreeOptions options = {});
   // Returns the number of entries that were permanently removed.
   Future<absl::StatusOr<uint64_t>> PurgeTrash(std::string path);
 

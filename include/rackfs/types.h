@@ -234,6 +234,26 @@ struct UndeleteOptions {
   std::string destination;
 };
 
+struct UndeleteTreeOptions {
+  // Entries that were deleted before this time are ignored.
+  int64_t deleted_after_unix_ms = 0;
+  // Replaces the path of the tree. Defaults to the original path.
+  std::string destination;
+};
+
+// A trash entry with files that was not restored, because an existing or later entry has its path.
+struct UndeleteConflict {
+  uint64_t trash_id = 0;
+  // The path at the time of deletion.
+  std::string path;
+};
+
+struct UndeleteTreeResult {
+  // The number of trash entries. A directory that was deleted with its content counts as one.
+  uint64_t restored_count = 0;
+  std::vector<UndeleteConflict> conflicts;
+};
+
 struct TrashEntry {
   uint64_t trash_id = 0;
   std::string path;
@@ -255,6 +275,13 @@ struct FileUpdate {
   std::optional<int64_t> retain_until_unix_ms;
   // As in CreateDirectoryOptions. Ignored for a file.
   std::optional<uint64_t> unchanged_since_version;
+};
+
+// Changes that take effect only together with the size. Below feature level 4 they give
+// FailedPrecondition, and a leader of release 0.3.0 ignores them.
+struct TruncateOptions {
+  Attributes set_attributes;
+  std::optional<int64_t> modification_time_unix_ns;
 };
 
 struct ConcatenationSource {
@@ -334,13 +361,17 @@ struct ReplicaProblem {
   uint64_t chunk_id = 0;
   ReplicaInfo replica;
   std::string description;
+  // The server is dead or did not answer, so the replica may be intact.
+  bool is_unreachable = false;
 };
 
 struct FileCheck {
   FileInfo file;
   std::vector<ReplicaProblem> problems;
-  // Ranges whose good replicas are in one or two racks, and ranges that have no good replica.
+  // Ranges whose good replicas are in one or two racks.
   std::vector<FileRange> under_replicated_ranges;
+  // Ranges without a good replica: those that have an unreachable one, and the others.
+  std::vector<FileRange> unavailable_ranges;
   std::vector<FileRange> lost_ranges;
 };
 

@@ -7,6 +7,7 @@
 
 #include "client/administration.h"
 #include "client/client_loop.h"
+#include "client/tree_undeletion.h"
 #include "common/buffer_pool.h"
 
 namespace rackfs {
@@ -77,8 +78,10 @@ Future<absl::StatusOr<FileInfo>> Client::UpdateFile(FileReference file, FileUpda
   return loop_->StartOperation(loop_->GetCore().UpdateFile(std::move(file), std::move(update)));
 }
 
-Future<absl::StatusOr<FileInfo>> Client::Truncate(FileReference file, uint64_t size) {
-  return loop_->StartOperation(loop_->GetCore().Truncate(std::move(file), size));
+Future<absl::StatusOr<FileInfo>> Client::Truncate(FileReference file, uint64_t size,
+                                                  TruncateOptions options) {
+  return loop_->StartOperation(
+      loop_->GetCore().Truncate(std::move(file), size, std::move(options)));
 }
 
 Future<absl::StatusOr<FileInfo>> Client::CreateSnapshot(std::string source,
@@ -104,6 +107,12 @@ Future<absl::StatusOr<TrashPage>> Client::ListTrash(std::string path, std::strin
 
 Future<absl::StatusOr<FileInfo>> Client::Undelete(std::string path, UndeleteOptions options) {
   return loop_->StartOperation(loop_->GetCore().Undelete(std::move(path), std::move(options)));
+}
+
+Future<absl::StatusOr<UndeleteTreeResult>> Client::UndeleteTree(std::string path,
+                                                                UndeleteTreeOptions options) {
+  return loop_->StartOperation(
+      rackfs::UndeleteTree(loop_->GetCore(), std::move(path), std::move(options)));
 }
 
 Future<absl::StatusOr<uint64_t>> Client::PurgeTrash(std::string path) {

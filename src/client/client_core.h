@@ -93,7 +93,8 @@ class ClientCore {
                             RenameOptions options = {});
   Task<absl::Status> Remove(std::string path, RemoveOptions options = {});
   Task<absl::StatusOr<FileInfo>> UpdateFile(FileReference file, FileUpdate update);
-  Task<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size);
+  Task<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size,
+                                          TruncateOptions options = {});
   Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
   Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                              PublishOptions target,

@@ -88,13 +88,19 @@ Task<absl::StatusOr<uint32_t>> ComputePartChecksum(ExtentReader& replicas, Exten
   co_return crc32c;
 }
 
+ReplicaProblem MakeProblem(const ExtentPart& part, FileRange range, const ReplicaInfo& replica,
+                           std::string description) {
+  return {range, part.extent->extent().chunk_id(), replica, std::move(description),
+          /*is_unreachable=*/replica.state == "dead"};
+}
+
 // Asks one replica for `part`, which with `verify_data` it reads from its disk. Returns the file
 // ranges that it cannot supply.
 Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t replica_index,
                               bool verify_data) {
   const ReplicaInfo replica = DecodeReplicaInfo(part.extent->replicas(replica_index));
   const auto make_problem = [&](FileRange range, std::string description) {
-    return ReplicaProblem{range, part.extent->extent().chunk_id(), replica, std::move(description)};
+    return MakeProblem(part, range, replica, std::move(description));
   };
   // A damaged replica, or one on an unhealthy disk, may still be intact in part.
   const bool is_unreliable = replica.state == "unhealthy" || replica.state == "suspect";
@@ -120,7 +126,9 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
     const bool is_transient = IsRetryable(error) || GetReason(error) == ErrorReason::kTokenExpired;
     const bool has_known_fault =
         replica.state == "unhealthy" || part.extent->replicas(replica_index).is_suspect();
-    co_return PartCheck{{make_problem(part.range, std::string(error.message()))},
+    ReplicaProblem problem = make_problem(part.range, std::string(error.message()));
+    problem.is_unreachable = is_transient;
+    co_return PartCheck{{std::move(problem)},
                         is_transient && !has_known_fault ? error : absl::OkStatus()};
   }
   context.verification_time = context.runtime.GetTime();
@@ -154,7 +162,7 @@ Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool veri
     if (info.state == "suspect" ? asks_suspect_replicas : verify_data || is_unconfirmed) {
       verifications.push_back(VerifyReplica(context, part, index, verify_data));
     } else if (info.state != "good") {
-      problems.push_back({part.range, part.extent->extent().chunk_id(), info, info.state});
+      problems.push_back(MakeProblem(part, part.range, info, info.state));
     }
   }
   for (const auto& found : co_await WaitForAll(context.runtime, std::move(verifications))) {
@@ -179,47 +187,57 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
   for (const uint64_t end : boundaries) {
     std::set<std::string> racks;
     bool is_readable = false;
+    bool has_unreachable_replica = false;
     for (const proto::ReplicaLocation& replica : part.extent->replicas()) {
       const auto covers_range = [&](const ReplicaProblem& problem) {
         return problem.replica.disk_id == replica.disk_id() && problem.range.offset <= start &&
                start < problem.range.offset + problem.range.length;
       };
-      if (std::ranges::any_of(problems, covers_range)) continue;
+      if (const auto problem = std::ranges::find_if(problems, covers_range);
+          problem != problems.end()) {
+        has_unreachable_replica |= problem->is_unreachable;
+        continue;
+      }
       is_readable = true;
       if (!replica.is_disk_unhealthy() && replica.state() != "suspect")
         racks.insert(replica.rack());
     }
     if (racks.size() < kReplicaCount) {
+      std::vector<FileRange>& unreadable_ranges =
+          has_unreachable_replica ? check.unavailable_ranges : check.lost_ranges;
       AppendRange({start, end - start},
-                  is_readable ? check.under_replicated_ranges : check.lost_ranges);
+                  is_readable ? check.under_replicated_ranges : unreadable_ranges);
     }
     start = end;
   }
 }
 
+bool HasUnreadableRange(const ExtentPart& part, const std::vector<ReplicaProblem>& problems) {
+  FileCheck check;
+  ClassifyRanges(part, problems, check);
+  return !check.lost_ranges.empty() || !check.unavailable_ranges.empty();
+}
+
 // The server of a suspect replica may be silent, so it is asked only if a range would count as
-// lost.
+// unreadable.
 Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
   const PartCheck result =
       co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/false);
-  FileCheck check;
-  ClassifyRanges(part, result.problems, check);
-  if (check.lost_ranges.empty() ||
+  if (!HasUnreadableRange(part, result.problems) ||
       std::ranges::count(part.extent->replicas(), "suspect", &proto::ReplicaLocation::state) == 0) {
     co_return result;
   }
   co_return co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/true);
 }
 
-// Returns the missing answer of a part if it is a refusal, or if a range would count as lost.
+// Returns the missing answer of a part if it is a refusal, or if a range would count as unreadable.
 absl::Status CheckIsReportable(const std::vector<ExtentPart>& parts,
                                const std::vector<PartCheck>& results) {
   for (size_t index = 0; index < parts.size(); ++index) {
     const absl::Status& error = results[index].missing_answer;
     if (error.ok()) continue;
-    FileCheck check;
-    ClassifyRanges(parts[index], results[index].problems, check);
-    if (IsOverloaded(error) || !check.lost_ranges.empty()) return error;
+    if (IsOverloaded(error) || HasUnreadableRange(parts[index], results[index].problems))
+      return error;
   }
   return absl::OkStatus();
 }

@@ -198,10 +198,16 @@ Task<absl::StatusOr<FileInfo>> ClientCore::UpdateFile(FileReference file, FileUp
   return MutateForFile(*context_, std::move(request));
 }
 
-Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t size) {
+Task<absl::StatusOr<FileInfo>> ClientCore::Truncate(FileReference file, uint64_t size,
+                                                    TruncateOptions options) {
   proto::MutationRequest request;
-  *request.mutable_truncate()->mutable_file() = EncodeFileReference(file);
-  request.mutable_truncate()->set_size(size);
+  proto::Truncate& operation = *request.mutable_truncate();
+  *operation.mutable_file() = EncodeFileReference(file);
+  operation.set_size(size);
+  EncodeAttributes(options.set_attributes, *operation.mutable_set_attributes());
+  if (options.modification_time_unix_ns) {
+    operation.set_modification_time_unix_ns(*options.modification_time_unix_ns);
+  }
   return MutateForFile(*context_, std::move(request));
 }
 

@@ -38,18 +38,21 @@ Json ConvertCheckToJson(const FileName& name, const FileCheck& check) {
           {"trash_id", name.trash_id ? Json(std::to_string(*name.trash_id)) : Json()},
           {"is_upload", name.is_upload},
           {"lost_ranges", ConvertRangesToJson(check.lost_ranges)},
+          {"unavailable_ranges", ConvertRangesToJson(check.unavailable_ranges)},
           {"under_replicated_ranges", ConvertRangesToJson(check.under_replicated_ranges)},
           {"problems", problems}};
 }
 
 void PrintCheck(const std::string& path, const FileCheck& check) {
-  for (const FileRange& range : check.lost_ranges) {
-    PrintLine(absl::StrFormat("%s: %s: LOST", path, FormatByteRange(range.offset, range.length)));
-  }
-  for (const FileRange& range : check.under_replicated_ranges) {
-    PrintLine(absl::StrFormat("%s: %s: under-replicated", path,
-                              FormatByteRange(range.offset, range.length)));
-  }
+  const auto print_ranges = [&](const std::vector<FileRange>& ranges, const char* state) {
+    for (const FileRange& range : ranges) {
+      PrintLine(
+          absl::StrFormat("%s: %s: %s", path, FormatByteRange(range.offset, range.length), state));
+    }
+  };
+  print_ranges(check.lost_ranges, "LOST");
+  print_ranges(check.unavailable_ranges, "UNAVAILABLE");
+  print_ranges(check.under_replicated_ranges, "under-replicated");
   for (const ReplicaProblem& problem : check.problems) {
     PrintLine(absl::StrFormat("%s: %s: chunk %016x on %s: %s", path,
                               FormatByteRange(problem.range.offset, problem.range.length),
@@ -70,8 +73,13 @@ void RemoveReplacedReplicas(FileCheck& check) {
   std::erase_if(check.problems, [&](const ReplicaProblem& problem) {
     return problem.replica.state == "dead" &&
            !OverlapsAnyRange(problem.range, check.under_replicated_ranges) &&
+           !OverlapsAnyRange(problem.range, check.unavailable_ranges) &&
            !OverlapsAnyRange(problem.range, check.lost_ranges);
   });
+}
+
+bool HasUnreadableRange(const FileCheck& check) {
+  return !check.lost_ranges.empty() || !check.unavailable_ranges.empty();
 }
 
 // Counts the checked files. Prints each affected file at once, or collects it for the JSON report.
@@ -89,21 +97,22 @@ class FsckReport {
       total_bytes_ += check.file.size;
     }
     lost_count_ += check.lost_ranges.empty() ? 0 : 1;
+    unavailable_count_ += check.unavailable_ranges.empty() ? 0 : 1;
     under_replicated_count_ += check.under_replicated_ranges.empty() ? 0 : 1;
     if (!is_json_) {
       PrintCheck(FormatFileName(name), check);
-    } else if (!check.problems.empty() || !check.lost_ranges.empty() ||
+    } else if (!check.problems.empty() || HasUnreadableRange(check) ||
                !check.under_replicated_ranges.empty()) {
       affected_files_.push_back(ConvertCheckToJson(name, check));
     }
   }
 
-  bool HasLostData() {
+  bool HasUnreadableData() {
     const MutexLock lock(mutex_);
-    return lost_count_ > 0;
+    return lost_count_ + unavailable_count_ > 0;
   }
 
-  // Prints the summary, and returns an error if data is lost.
+  // Prints the summary, and returns an error if data is lost or unavailable.
   absl::Status FinishReport(bool is_complete) {
     const MutexLock lock(mutex_);
     if (is_json_) {
@@ -111,17 +120,25 @@ class FsckReport {
                  {"checked_files", file_count_},
                  {"checked_bytes", total_bytes_},
                  {"under_replicated_files", under_replicated_count_},
+                 {"unavailable_files", unavailable_count_},
                  {"lost_files", lost_count_},
                  {"affected_files", affected_files_}});
     } else {
-      PrintLine(absl::StrFormat("Checked %s (%s): %d under-replicated, %d with lost data",
-                                FormatCount(file_count_, "file"), FormatSize(total_bytes_),
-                                under_replicated_count_, lost_count_));
+      PrintLine(
+          absl::StrFormat("Checked %s (%s): %d under-replicated, %d unavailable, %d with lost data",
+                          FormatCount(file_count_, "file"), FormatSize(total_bytes_),
+                          under_replicated_count_, unavailable_count_, lost_count_));
     }
-    if (lost_count_ == 0) return absl::OkStatus();
+    if (lost_count_ + unavailable_count_ == 0) return absl::OkStatus();
+    if (lost_count_ == 0) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "ranges of %s have no good replica on a reachable server; restart or reconnect the "
+          "listed servers",
+          FormatCount(unavailable_count_, "file")));
+    }
     return absl::FailedPreconditionError(absl::StrFormat(
-        "ranges of %s have no good replica; restart the listed servers if they are down, and "
-        "read the intact ranges with `rackfs cat --offset N --length N`",
+        "ranges of %s have no good replica; read the intact ranges with `rackfs cat --offset N "
+        "--length N`",
         FormatCount(lost_count_, "file")));
   }
 
@@ -131,6 +148,7 @@ class FsckReport {
   uint64_t file_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t total_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t under_replicated_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t unavailable_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t lost_count_ ABSL_GUARDED_BY(mutex_) = 0;
   Json affected_files_ ABSL_GUARDED_BY(mutex_) = Json::array();
 };
@@ -142,7 +160,7 @@ absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
       FillFileCheck(client, FileReference::FromId(file_id), options, check).Get();
   // A file can be purged after it was listed.
   if (absl::IsNotFound(status)) return absl::OkStatus();
-  if (status.ok() || !check.lost_ranges.empty()) report.AddCheck(name, check, status.ok());
+  if (status.ok() || HasUnreadableRange(check)) report.AddCheck(name, check, status.ok());
   return AddContext(status, FormatFileName(name));
 }
 
@@ -158,7 +176,7 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
   // The files that could be checked are reported even if others could not.
   absl::Status omission = jobs.Finish();
   if (!traversal.ok()) omission = traversal.status();
-  if (!absl::IsUnknown(omission) && !report.HasLostData()) RETURN_IF_ERROR(omission);
+  if (!absl::IsUnknown(omission) && !report.HasUnreadableData()) RETURN_IF_ERROR(omission);
   if (omission.ok() && *traversal == TraversalResult::kUploadsHidden) {
     omission = absl::FailedPreconditionError(absl::StrFormat(
         "the check of %s is incomplete, because a grant does not cover the unfinished uploads of "

@@ -2,12 +2,16 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/date_argument.h"
 #include "cli/exit_status.h"
 #include "cli/output.h"
+#include "common/path.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
+
+constexpr const char* kListHint = "see `rackfs trash list`";
 
 void AddRmCommand(Command& root) {
   Command& command = root.AddCommand("rm", "Move a file or directory to the trash");
@@ -18,16 +22,78 @@ void AddRmCommand(Command& root) {
                   [&](Client& client) { return client.Remove(path, {is_recursive, purge}).Get(); });
 }
 
+// Returns true if the trash has an entry that was deleted below `path`, and not at it.
+absl::StatusOr<bool> HasTrashBelow(Client& client, const std::string& path) {
+  ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
+  const std::string canonical_path = JoinPath(components);
+  for (std::optional<std::string> page_token = ""; page_token;) {
+    ASSIGN_OR_RETURN(const TrashPage page, client.ListTrash(path, *page_token).Get());
+    for (const TrashEntry& entry : page.entries) {
+      if (entry.path != canonical_path) return true;
+    }
+    page_token = page.next_page_token;
+  }
+  return false;
+}
+
+absl::Status RestoreEntry(Client& client, const std::string& path, const UndeleteOptions& options) {
+  const absl::StatusOr<FileInfo> file = client.Undelete(path, options).Get();
+  const bool has_conflict = absl::IsAlreadyExists(file.status());
+  const bool is_missing = absl::IsNotFound(file.status());
+  if (options.trash_id == 0 && (file.ok() ? file->is_directory : has_conflict || is_missing)) {
+    const absl::StatusOr<bool> has_entries = HasTrashBelow(client, path);
+    // After an undeletion, an error of the listing must not hide the other entries.
+    if (has_entries.value_or(file.ok())) {
+      const std::string hint = absl::StrFormat(
+          "`rackfs undelete -r %s` restores what was deleted separately below that path",
+          QuoteShellWord(path));
+      if (!file.ok()) return AddHint(file.status(), hint);
+      if (file->file_count == 0) {
+        return AddHint(absl::AbortedError("the restored directory has no files"), hint);
+      }
+      PrintError(hint);
+    }
+  }
+  if (has_conflict) return AddHint(file.status(), "--to PATH restores it elsewhere");
+  return is_missing ? AddHint(file.status(), kListHint) : file.status();
+}
+
+absl::Status RestoreTree(Client& client, const std::string& path, const std::string& destination,
+                         const std::optional<std::string>& deleted_after) {
+  UndeleteTreeOptions options = {.destination = destination};
+  if (deleted_after) {
+    ASSIGN_OR_RETURN(const absl::Time time, ParseDate(*deleted_after));
+    options.deleted_after_unix_ms = absl::ToUnixMillis(time);
+  }
+  const absl::StatusOr<UndeleteTreeResult> result = client.UndeleteTree(path, options).Get();
+  if (absl::IsNotFound(result.status())) return AddHint(result.status(), kListHint);
+  RETURN_IF_ERROR(result.status());
+  PrintLine("Restored " + FormatCount(result->restored_count, "item"));
+  for (const UndeleteConflict& conflict : result->conflicts) {
+    PrintError(absl::StrFormat("not restored: id=%d path=%s", conflict.trash_id, conflict.path));
+  }
+  if (result->conflicts.empty()) return absl::OkStatus();
+  return AddHint(
+      absl::AlreadyExistsError(absl::StrFormat("existing or later entries have the paths of %s",
+                                               FormatCount(result->conflicts.size(), "item"))),
+      "--to PATH restores them elsewhere");
+}
+
 void AddUndeleteCommand(Command& root) {
   Command& command = root.AddCommand("undelete", "Restore a removed or overwritten path");
   const auto& path = command.AddArgument("PATH", "The path at the time of deletion");
+  const auto& is_recursive = command.AddFlag(
+      "-r,--recursive", "Also restore what was deleted separately below PATH, as by a mount or S3");
+  const auto& deleted_after = command.AddOption(
+      "--deleted-after", "TIME",
+      "With -r, ignore earlier deletions: YYYY-MM-DD in UTC, or an RFC 3339 time");
   const auto& trash_id = command.AddCountOption("--id", "Trash entry (default: the newest)");
   const auto& destination = command.AddOption("--to", "PATH", "Restore under another path");
   SetClientAction(command, [&](Client& client) {
-    const absl::Status status =
-        client.Undelete(path, {trash_id.value_or(0), destination.value_or("")}).Get().status();
-    if (absl::IsAlreadyExists(status)) return AddHint(status, "--to PATH restores it elsewhere");
-    return absl::IsNotFound(status) ? AddHint(status, "see `rackfs trash list`") : status;
+    if (is_recursive && trash_id) return absl::InvalidArgumentError("-r excludes --id");
+    if (is_recursive) return RestoreTree(client, path, destination.value_or(""), deleted_after);
+    if (deleted_after) return absl::InvalidArgumentError("--deleted-after requires -r");
+    return RestoreEntry(client, path, {trash_id.value_or(0), destination.value_or("")});
   });
 }
 
