@@ -78,3 +78,29 @@ was applied since its request was created, even an older one. `stat` copies its 
 `SEEK_DATA` and `SEEK_HOLE` now have their own operation: 699 of 5,000 results of `SEEK_HOLE` were too small before, and none after.
 `SEEK_END` has no operation. The mount cannot know when the kernel applies a reply, and an invalidation discards the reply for `lseek`
 too. A one-byte `FUSE_NOTIFY_STORE` would raise the size, but it writes into the page cache and cannot follow a truncation, so it was not built.
+
+## No page cache by default
+
+Release 0.3.0 could still return [zeros from `sendfile`](bugs/sendfile-returns-zeros.md), and old pages on a mount that no probe reaches. We looked once more for a fix
+that keeps mappings, because git and programs on the mount need them, including the last page of a file.
+
+No order of messages suffices for one inode. `filemap_splice_read` takes a reference to the last page, and reads `i_size` afterwards. For a caller that is
+preempted in between, any size above the page's end gives zeros, even after the page was dropped. Any other size gives a new caller a false end of file.
+Neither sends a request. Only the last option was built; the others are judged from the kernel's behavior as described above.
+
+| Option | Verdict |
+|---|---|
+| Drop the last page, wait, then raise the size | Ends the deterministic case, but makes the content depend on the scheduler |
+| Evict the page with `POSIX_FADV_DONTNEED`, which skips a referenced page, as a test for such callers | It also skips a mapped page, and each `open` or `mmap` detaches the page regardless of references |
+| Store the new bytes in the page with `FUSE_NOTIFY_STORE` | It raises the size before it copies, and during an outage there are no bytes |
+| Refuse only a partial last page | git reads the checksum at the end of each pack and index, and programs would fail depending on their size |
+| Never raise the size of a mapped inode, and give later opens a new one | Replaces rare zeros with a certain false end of file |
+| A mapping blocks appends, like `ETXTBSY` | A reader would block writers without a limit, or lose the block in an outage |
+| `FOPEN_PASSTHROUGH` to a second, detached FUSE mount, so that only mappings see its pages | Would keep git working, but only with `CAP_SYS_ADMIN` and Linux 6.9, and Debian 12's libfuse lacks it. A new mapping would no longer drop old pages. The best remaining candidate |
+| **Refuse page reads, unless `--allow-mmap` is given or `splice` honors direct I/O** | Chosen |
+
+The test for that kernel patch splices a hidden file of size zero, for which only direct I/O sends a request. It runs at the first page read, because a probe at the
+start would make an immediate unmount fail with `EBUSY`. Linux 6.18.44 lacks the patch, and no patched kernel was available. With `O_DIRECT` added to the
+probe, which selects the same function in the kernel, the mount served mappings.
+
+The cost is that git, programs and overlayfs's copy-up need the option on such kernels. `mmap` itself sends no request, so the refusal is `SIGBUS`, and only the mount's log names the option.

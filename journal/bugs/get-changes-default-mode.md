@@ -16,3 +16,5 @@ of the removal history that protects `put --overwrite`. Pruning despite a stored
 **Tests.** `test_get_preserves_the_default_mode_of_a_mount`; `test_get_preserves_the_default_mode_of_mkdir` is an expected failure.
 
 **Cost.** A file of mode 0644 takes the masters' memory for one attribute, as it does after `put`.
+**Final fix.** The mount stores the mode of every new directory too, and that test passes. Level 3 needs no second mutation. We accepted the other costs of the failed attempt: an S3 delete keeps such a directory,
+as it keeps one of `put -r`, and `mkdir` is not batched.

@@ -10,3 +10,5 @@
 
 **Cost and limits.** They remain two mutations. If a retention lock, a withdrawn grant or an outage falls between them, the call fails with the bit cleared or the
 file extended, but no data removed.
+**Final fix.** From feature level 4, the truncation carries the attributes (`ContentTest.TruncationChangesSizeAndAttributesAtomically`). Level 3 refuses that request, and the mount then sends the two mutations.
+A leader of 0.3.0 ignores the attributes, so the mount sets them afterwards, and reports a failure of that as `EIO`.

@@ -17,4 +17,4 @@ of 3,420 appends instead of 10 of 3,773, and with another mount alone for none o
 
 **What remains.** The cause of that one was not established. The kernel takes a reference to the page before it reads the size, so no order of the mount's messages protects a thread that is delayed in between.
 During a lapse, the page can stay behind one that is being read, or be read again before the delegation has returned. Failing that read gives `SIGBUS`, and without the extension there is a false end of file.
-`test_sendfile_returns_no_zeros_during_a_lapse` is an expected failure.
+**Final fix.** By default the mount [caches no pages](../mount-page-cache.md#no-page-cache-by-default) on such kernels, so this remains only with `--allow-mmap`. Tests: `test_mount_without_page_cache.py`.

@@ -1,4 +1,5 @@
 // The operations of FileSystem on attributes.
+#include <algorithm>
 #include <cerrno>
 #include <string_view>
 #include <utility>
@@ -26,6 +27,16 @@ FileUpdate BuildUpdate(const struct stat& values, int field_mask) {
     update.modification_time_unix_ns = absl::ToUnixNanos(absl::TimeFromTimespec(values.st_mtim));
   }
   return update;
+}
+
+bool IsEmpty(const FileUpdate& update) {
+  return update.set_attributes.empty() && !update.modification_time_unix_ns;
+}
+
+bool IsApplied(const FileUpdate& update, const FileInfo& file) {
+  return std::ranges::includes(file.attributes, update.set_attributes) &&
+         update.modification_time_unix_ns.value_or(file.modification_time_unix_ns) ==
+             file.modification_time_unix_ns;
 }
 
 }  // namespace
@@ -111,20 +122,12 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     // The kernel leaves the time of a truncation to the file system.
     if (!changes_size) field_mask |= FUSE_SET_ATTR_MTIME_NOW;
   }
-  // The kernel adds a mode to a truncation to clear the set-user-ID bit. No refusal may follow the
-  // removal of data, and a quota, which refuses only growth, must leave the bit.
-  const bool is_growth = changes_size && std::cmp_greater(values->st_size, info.size);
-  if (is_growth) {
-    ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
-  }
-  FileUpdate update = BuildUpdate(*values, field_mask);
-  if (!update.set_attributes.empty() || update.modification_time_unix_ns) {
-    ASSIGN_OR_RETURN(info, WaitForNode(client_.UpdateFile(reference, std::move(update))));
-  } else if (!changes_size) {
-    ASSIGN_OR_RETURN(info, WaitForNode(client_.GetFileInfo(reference)));
-  }
-  if (changes_size && !is_growth) {
-    ASSIGN_OR_RETURN(info, WaitForNode(client_.Truncate(reference, values->st_size)));
+  const FileUpdate update = BuildUpdate(*values, field_mask);
+  if (changes_size) {
+    ASSIGN_OR_RETURN(info, TruncateFile(reference, info.size, values->st_size, update));
+  } else {
+    ASSIGN_OR_RETURN(info, WaitForNode(IsEmpty(update) ? client_.GetFileInfo(reference)
+                                                       : client_.UpdateFile(reference, update)));
   }
   auto complete_request = [=, this, locked_request = std::move(locked_request)]() mutable {
     // A recall after this point must wait until the kernel has applied the reply.
@@ -144,6 +147,29 @@ absl::Status FileSystem::SetAttributes(fuse_req_t request, fuse_ino_t inode, str
     complete_request();
   }
   return absl::OkStatus();
+}
+
+// The kernel adds a mode to a truncation to clear the set-user-ID bit.
+absl::StatusOr<FileInfo> FileSystem::TruncateFile(const FileReference& reference, uint64_t old_size,
+                                                  uint64_t new_size, const FileUpdate& update) {
+  absl::StatusOr<FileInfo> file = WaitForNode(client_.Truncate(
+      reference, new_size, {update.set_attributes, update.modification_time_unix_ns}));
+  if (IsEmpty(update)) return file;
+  if (absl::IsFailedPrecondition(file.status()) && GetReason(file.status()) == ErrorReason::kNone) {
+    // Feature level 3 needs two mutations. No refusal may follow the removal of data, and a quota,
+    // which refuses only growth, must leave the bit.
+    if (new_size < old_size)
+      RETURN_IF_ERROR(WaitForNode(client_.UpdateFile(reference, update)).status());
+    file = WaitForNode(client_.Truncate(reference, new_size));
+  }
+  if (!file.ok() || IsApplied(update, *file)) return file;
+  file = WaitForNode(client_.UpdateFile(reference, update));
+  if (file.ok()) return file;
+  // This gives EIO, the only error after which a call may have had an effect.
+  return WithReason(
+      absl::UnknownError(absl::StrFormat(
+          "the size has changed, but the attributes may not have: %s", file.status().message())),
+      ErrorReason::kOutcomeUnknown);
 }
 
 // After ENOSYS the kernel would stop sending these two requests, which TruncationGuard needs.

@@ -199,13 +199,20 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
 
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                                   fuse_file_info* file) {
+  // Only the probe of kSpliceProbeNodeId reads.
+  if (file->fh == kProbeHandleId) {
+    fuse_reply_buf(request, "", /*size=*/1);
+    return absl::OkStatus();
+  }
+  // Only a read into the page cache has no lock owner.
+  if (file->lock_owner == 0) RETURN_IF_ERROR(page_cache_policy_.CheckPageRead(kWriteSizeTimeout));
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   const auto pending_read =
       file->lock_owner == 0
           ? pending_page_reads_.AddRead(GetRequestId(), file->fh, fuse_req_ctx(request)->pid)
           : nullptr;
-  // Only a read into the page cache has no lock owner. Some kernels use that cache for sendfile()
-  // and splice() despite direct I/O, and never revalidate it. EINVAL selects the caller's read().
+  // Some kernels use the page cache for sendfile() and splice() despite direct I/O, and never
+  // revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !VerifyMapping(descriptor, inode, fuse_req_ctx(request)->pid)) {
     return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }

@@ -16,9 +16,11 @@
 #include "fuse/handle_table.h"
 #include "fuse/kernel/kernel_pages.h"
 #include "fuse/kernel/outage_check.h"
+#include "fuse/kernel/page_cache_policy.h"
 #include "fuse/kernel/pending_page_reads.h"
 #include "fuse/kernel/position_guard.h"
 #include "fuse/kernel/recent_lookups.h"
+#include "fuse/mount.h"
 #include "fuse/node_table.h"
 #include "fuse/open_file_table.h"
 #include "fuse/posix_mapping.h"
@@ -36,14 +38,15 @@ namespace rackfs {
 // Thread ownership: thread-safe; calls may block. Lifetime: `client` must outlive it.
 class FileSystem {
  public:
-  // `root` describes the directory `root_path` of the cluster.
-  FileSystem(Client& client, std::string root_path, const FileInfo& root,
-             Duration metadata_cache_timeout, Duration timeout, RollbackCounter count_rollbacks)
+  // `root` describes the directory `options.root_path` of the cluster.
+  FileSystem(Client& client, const MountOptions& options, const FileInfo& root, Duration timeout,
+             RollbackCounter count_rollbacks)
       : client_(client),
-        cache_seconds_(ToSeconds(metadata_cache_timeout)),
+        cache_seconds_(ToSeconds(options.metadata_cache_timeout)),
         timeout_(timeout),
         count_rollbacks_(std::move(count_rollbacks)),
-        nodes_(std::move(root_path), root.file_id) {}
+        nodes_(options.root_path, root.file_id),
+        page_cache_policy_(probe_, options.allows_mmap) {}
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   // The file system must be unmounted.
@@ -205,6 +208,10 @@ class FileSystem {
   void ReplyToCreate(fuse_req_t request, const NodeTable::Link& link, const FileInfo& created,
                      const fuse_file_info& file);
 
+  // Changes the size of a file from `old_size` to `new_size`, and applies `update`.
+  absl::StatusOr<FileInfo> TruncateFile(const FileReference& reference, uint64_t old_size,
+                                        uint64_t new_size, const FileUpdate& update);
+
   // Returns the timeout of attributes. It is zero for an open file, whose size can be extended.
   double GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const;
 
@@ -280,6 +287,7 @@ class FileSystem {
   StopWatchdog watchdog_;
   KernelSizes sizes_{probe_, watchdog_, count_rollbacks_};
   KernelPages pages_{probe_};
+  PageCachePolicy page_cache_policy_;
   KernelDirectories dentries_{nodes_, sizes_, probe_};
   const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
       client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);

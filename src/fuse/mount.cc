@@ -153,8 +153,8 @@ absl::Status ServeMount(Client& client, const MountOptions& options) {
   ClientCore& core = loop.GetCore();
   // The mount has no retryable errno, and has already accepted the bytes of a buffered write.
   RETURN_IF_ERROR(loop.StartOperation(core.DisableEarlyRefusals()).Get());
-  FileSystem file_system(client, options.root_path, root, options.metadata_cache_timeout,
-                         core.GetTimeout(), [&core] { return core.GetRollbackCount(); });
+  FileSystem file_system(client, options, root, core.GetTimeout(),
+                         [&core] { return core.GetRollbackCount(); });
 
   fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
   const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };

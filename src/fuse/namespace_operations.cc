@@ -95,6 +95,7 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
   if (std::string_view(name) == kProbeDirectoryName) {
     entry = {.ino = NodeTable::kProbeNodeId, .entry_timeout = kProbeDirectoryCacheSeconds};
     entry.attr = ConvertToStat({.file_id = nodes_.GetFileId(entry.ino), .is_directory = true});
+    probe_.SetDirectoryCached(true);
   } else if (parent != NodeTable::kProbeNodeId) {
     entry.ino = nodes_.AddDirectoryLookup({parent, name});
     // The node id 0 means ENOENT, and is not counted as an error.
@@ -104,6 +105,8 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
     entry.attr = sizes_.RepeatAttributes(entry.ino);
     // After a change of its type, the kernel fails every use of the old inode without a request.
     if (nodes_.GetState(entry.ino) == NodeTable::State::kRevoked) entry.attr.st_mode = S_IFREG;
+  } else if (entry.ino == kSpliceProbeNodeId) {
+    entry.attr = ConvertToStat({});
   } else {
     return absl::NotFoundError("the kernel has forgotten the node");
   }
@@ -112,6 +115,7 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
 }
 
 absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
+  if (inode == NodeTable::kProbeNodeId) probe_.SetDirectoryCached(false);
   ForgetLookups(inode, lookup_count);
   fuse_reply_none(request);
   return absl::OkStatus();
@@ -126,7 +130,7 @@ absl::Status FileSystem::CreateDirectory(fuse_req_t request, fuse_ino_t parent, 
   const NodeTable::Link link(parent, name);
   ASSIGN_OR_RETURN(const std::string path, GetPath(link));
   CreateDirectoryOptions options;
-  if ((mode & ALLPERMS) != kDefaultDirectoryMode) SetModeAttribute(mode, options.attributes);
+  SetModeAttribute(mode, options.attributes);
   ASSIGN_OR_RETURN(const FileInfo directory, WaitForResult(client_.CreateDirectory(path, options)));
   const fuse_entry_param entry = AddEntry(link, directory);
   fuse_reply_entry(request, &entry);

@@ -15,6 +15,9 @@ from local_cluster import wait_until
 MNT_FORCE = 1
 MNT_DETACH = 2
 
+# Decorates a test that maps files of the fixtures `mount` or `other_mount`.
+allow_mmap = pytest.mark.parametrize("mount_options", [["--allow-mmap"]], ids=["allow_mmap"])
+
 
 @contextlib.contextmanager
 def run_mount_process(cluster, mount_point, *options, stderr=None):

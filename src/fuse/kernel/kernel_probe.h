@@ -31,6 +31,8 @@ enum class ProbeCall {
   kHoldInode,
   // Opens the file, which drops its cached pages. The result is zero.
   kDropPages,
+  // Splices the first byte of the file into a pipe. The result is the number of bytes.
+  kSplice,
 };
 
 // FUSE has no notification that sets the size of an inode or moves a dentry. A probe looks up a
@@ -66,6 +68,10 @@ class KernelProbe {
   // Returns true if probes are waiting for threads.
   bool HasBacklog() { return tasks_.HasBacklog(); }
 
+  // While the kernel has not cached the probe directory, probes wait for the lock of the root.
+  void SetDirectoryCached(bool is_cached) { is_directory_cached_ = is_cached; }
+  bool IsDirectoryCached() const { return is_directory_cached_; }
+
   void Stop() { tasks_.Stop(); }
 
  private:
@@ -76,6 +82,7 @@ class KernelProbe {
 
   dev_t device_ = 0;
   std::atomic<bool> is_mount_reachable_ = true;
+  std::atomic<bool> is_directory_cached_ = false;
   std::atomic<int> clone_descriptor_ = -1;
   Mutex mutex_;
   std::set<pid_t> thread_ids_ ABSL_GUARDED_BY(mutex_);

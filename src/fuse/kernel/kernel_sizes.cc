@@ -63,7 +63,7 @@ uint64_t KernelSizes::File::GetSizeLimit(const Node& node) const {
 
 bool KernelSizes::File::NeedsExtension() const {
   const std::shared_ptr<ReadDelegation> held = reader_count > 0 ? delegation.lock() : nullptr;
-  return held && !held->IsConfirmationCurrent();
+  return held && (has_failed_probe || !held->IsConfirmationCurrent());
 }
 
 bool KernelSizes::File::Observe(const ContentState& observed, uint64_t current_rollback_count) {
@@ -400,7 +400,9 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
 
 void KernelSizes::CheckDelegation(uint64_t file_id) {
   const MutexLock lock(mutex_);
-  FindFile(file_id);
+  if (const File* const file = FindFile(file_id); file != nullptr && file->has_failed_probe) {
+    StartLockingProbes(file_id);
+  }
 }
 
 bool KernelSizes::NeedsExtension(uint64_t file_id) {
@@ -453,6 +455,24 @@ bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
 
 absl::Status KernelSizes::Synchronize(uint64_t file_id, uint64_t skipped_node_id,
                                       TimePoint deadline) {
+  absl::Status status = WaitForProbes(file_id, skipped_node_id, deadline);
+  if (!status.ok() && !absl::IsCancelled(status)) RecordProbeFailure(file_id);
+  return status;
+}
+
+void KernelSizes::RecordProbeFailure(uint64_t file_id) {
+  MutexLock lock(mutex_);
+  File* const file = FindFile(file_id);
+  // The kernel applies a change of this mount to the node through which it was made.
+  if (file == nullptr || file->descriptor_counts_by_node.size() == 1) return;
+  file->has_failed_probe = true;
+  const TimePoint start_time = file->seek_time + kSeekCompletionDelay;
+  while (TimePoint::clock::now() < start_time) change_.wait_until(lock, start_time);
+  FindFile(file_id);
+}
+
+absl::Status KernelSizes::WaitForProbes(uint64_t file_id, uint64_t skipped_node_id,
+                                        TimePoint deadline) {
   MutexLock lock(mutex_);
   const uint64_t start_sequence = ++sequence_;
   for (; !is_cancelled_; change_.wait_for(lock, kLocklessProbeInterval)) {
@@ -545,12 +565,13 @@ bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
     StartProbe(file_id, node_id, ProbeCall::kHoldInode);
     const Node& node = nodes_[node_id];
     if (TimePoint::clock::now() >= node.locking_probe_time + kMaxProbeQueueTime &&
-        probe_.HasBacklog())
+        (probe_.HasBacklog() || !probe_.IsDirectoryCached())) {
       continue;
+    }
     is_locked &= node.locked_request_count + node.truncation_count > 0 &&
                  TimePoint::clock::now() >= node.lock_time + kMinBlockedRequestAge;
   }
-  return is_locked;
+  return is_locked || !probe_.IsMountReachable();
 }
 
 void KernelSizes::RecordSizeChange(File& file) {
@@ -676,7 +697,8 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   // This thread has no descriptor of the device, and so must not begin an extension.
   ApplyWatchdogExtensions();
   if (!files_.contains(file_id)) return;
-  const File* const file = &files_.at(file_id);
+  File* const file = &files_.at(file_id);
+  file->has_failed_probe = false;
   // Unlike the narrowing below, this needs no pause between the writes of this mount.
   if (locks_inode && !file->is_extended && start_sequence > file->extension_sequence &&
       *size < node.min_extended_size && node.min_extended_size != kUnbounded) {

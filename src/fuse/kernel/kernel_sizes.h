@@ -161,6 +161,7 @@ class KernelSizes {
 
   bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
   // Waits until each open node of the file has had a size that was current after the call began.
+  // After an error, no read ends at a size that a change of this mount has outdated.
   absl::Status Synchronize(uint64_t file_id, uint64_t skipped_node_id = 0,
                            TimePoint deadline = kNoDeadline);
 
@@ -229,6 +230,9 @@ class KernelSizes {
     uint64_t rollback_count = 0;
     int reader_count = 0;
     int appender_count = 0;
+    // A node can have missed a change of this mount, which recalls no delegation. Until a probe
+    // succeeds, this counts as an expiry.
+    bool has_failed_probe = false;
     bool is_extended = false;
     // The value of `sequence_` when an extension last began or ended.
     uint64_t extension_sequence = 0;
@@ -246,6 +250,9 @@ class KernelSizes {
     std::map<uint64_t, size_t> descriptor_counts_by_node;
   };
 
+  absl::Status WaitForProbes(uint64_t file_id, uint64_t skipped_node_id, TimePoint deadline);
+  // Extends the size if the file is open under several names.
+  void RecordProbeFailure(uint64_t file_id);
   // Ignores a file that is not open.
   void UpdateFile(uint64_t file_id, absl::FunctionRef<void(File&)> change)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -24,6 +24,7 @@ inline bool DetachDescriptorTable() {
 // that all threads share one descriptor table.
 class PrivateDescriptor {
  public:
+  explicit PrivateDescriptor(int value) : value_(value) {}
   PrivateDescriptor(int directory, const std::string& path, int flags)
       : value_(static_cast<int>(syscall(SYS_openat, directory, path.c_str(), flags | O_CLOEXEC))) {}
   PrivateDescriptor(const PrivateDescriptor&) = delete;

@@ -212,3 +212,10 @@ def test_mounts_that_move_each_others_directories_stay_current(mount, other_moun
                                           (first, second)))
             assert actual <= {(mount / "new").stat().st_ino, None}
     assert all((mount / "new" / name).is_dir() for name in "abcdef")
+
+
+def test_get_preserves_the_default_mode_of_mkdir(shared_cluster, directory, mount, tmp_path):
+    (mount / "tree").mkdir(0o755)
+    download = shared_cluster.start_command("get", "-r", f"{directory}/tree", tmp_path, umask=0o002)
+    assert download.wait() == 0
+    assert (tmp_path / "tree").stat().st_mode & 0o777 == 0o755

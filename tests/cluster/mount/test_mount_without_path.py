@@ -1,6 +1,8 @@
 """Files that stay open on a mount to which no path leads."""
 
+import contextlib
 import os
+from pathlib import Path
 
 import pytest
 
@@ -33,3 +35,41 @@ def test_open_file_stays_current(shared_cluster, directory, mount, tmp_path, is_
                     run_program("umount", mount_point)
         if not is_covered:
             assert process.wait(60) == 0
+
+
+def has_mount_clone(process):
+    with contextlib.suppress(FileNotFoundError):
+        return any(os.readlink(link) == "/" for link in Path(f"/proc/{process.pid}/fd").iterdir())
+    return True
+
+
+@contextlib.contextmanager
+def run_unreachable_mount(cluster, mount_point, directory):
+    """Yields a path to the root of a mount that has neither a mount point nor a clone.
+
+    A mount without CAP_SYS_ADMIN never has a clone.
+    """
+    with (run_mount_process(cluster, mount_point, "--path", directory) as process,
+          open_descriptor(mount_point, os.O_PATH) as root):
+        run_program("fusermount3", "-uz", mount_point)
+        wait_until(lambda: not has_mount_clone(process))
+        yield Path(f"/proc/self/fd/{root}")
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR | os.O_APPEND], ids=["read", "append"])
+def test_unreachable_mount_gives_no_false_end(shared_cluster, directory, mount, tmp_path, flags):
+    (mount / "file").write_bytes(b"first,")
+    with (run_unreachable_mount(shared_cluster, tmp_path / "hidden", directory) as root,
+          open_descriptor(root / "file", flags | os.O_DIRECT) as descriptor):
+        append_bytes(mount / "file", b"second")
+        assert io_uring.read_range(descriptor, 100, 6) == b"second"
+
+
+def test_unreachable_mount_shows_its_write_under_another_name(shared_cluster, directory, mount,
+                                                              tmp_path):
+    (mount / "old").write_bytes(b"first,")
+    with (run_unreachable_mount(shared_cluster, tmp_path / "hidden", directory) as root,
+          open_descriptor(root / "old", os.O_RDONLY | os.O_DIRECT) as descriptor):
+        (mount / "old").rename(mount / "new")
+        append_bytes(root / "new", b"second")
+        assert io_uring.read_range(descriptor, 100, 6) == b"second"

@@ -1,10 +1,9 @@
-"""Cases of docs/mount.md in which the kernel keeps the old size of a file, or a call is late."""
+"""Cases of docs/mount.md in which a call or a write-back is late."""
 
 import contextlib
 import errno
 import os
 import resource
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,63 +11,9 @@ from pathlib import Path
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import CommandLine
-from mounts import (get_errno, open_descriptor, pause_process, run_abortable_mount, run_mount,
-                    run_mount_process)
-from test_mount_coherence import append_bytes
-from test_mount_differential import send_range
-from test_mount_races import repeat_call
-from test_mount_writes import RWF_NOAPPEND
+from mounts import get_errno, open_descriptor, run_abortable_mount, run_mount
 
 pytestmark = pytest.mark.known_bug
-
-
-@pytest.mark.root
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_write_without_append_at_an_old_size_uses_its_offset(shared_cluster, directory, mount,
-                                                             tmp_path):
-    (mount / "file").write_bytes(b"")
-    client = CommandLine(shared_cluster.config_file)
-    client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
-    offsets = []
-    with (run_mount(client, tmp_path / "writer", "--path", directory) as writer,
-          open_descriptor(writer / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as descriptor,
-          open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as appender,
-          repeat_call(lambda: os.write(appender, b"a"))):
-        for _ in range(200):
-            offset = os.fstat(descriptor).st_size
-            try:
-                os.pwritev(descriptor, [b"b"], offset, RWF_NOAPPEND)
-                offsets.append(offset)
-            except NotImplementedError:
-                pytest.skip("needs Linux 6.9")
-            except OSError as error:
-                assert error.errno in (errno.EINVAL, errno.ESTALE)
-    content = (mount / "file").read_bytes()
-    missed_count = sum(content[offset] != ord("b") for offset in offsets)
-    check_promise(missed_count == 0, f"{missed_count} of {len(offsets)} writes missed their offset")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_mount_with_a_frozen_watchdog_gives_no_false_end(shared_cluster, directory, mount,
-                                                         tmp_path):
-    (mount / "file").write_bytes(b"first,")
-    with (run_mount_process(shared_cluster, tmp_path / "paused", "--path", directory) as process,
-          open_descriptor(tmp_path / "paused/file", os.O_RDONLY) as descriptor,
-          ThreadPoolExecutor(1) as executor):
-        [watchdog_id] = [int(word) for path in Path(f"/proc/{process.pid}/task").glob("*/children")
-                         for word in path.read_text().split()]
-        with contextlib.ExitStack() as pauses:
-            os.kill(watchdog_id, signal.SIGSTOP)
-            pauses.callback(os.kill, watchdog_id, signal.SIGCONT)
-            pauses.enter_context(pause_process(process))
-            append_bytes(mount / "file", b"second")
-            result = executor.submit(send_range, descriptor, 100, 6)
-            # A correct call waits for the mount.
-            with contextlib.suppress(TimeoutError):
-                result.result(10)
-        content = result.result()
-    check_promise(content == b"second", f"sendfile returned {content!r}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
