@@ -18,6 +18,7 @@
 #include "common/check.h"
 #include "common/constants.h"
 #include "common/status.h"
+#include "runtime/linux/resolver.h"
 
 namespace rackfs::http {
 namespace {
@@ -40,20 +41,21 @@ bool HasLocalPeer(int socket) {
   socklen_t peer_size = peer.capacity();
   return getsockname(socket, local.data(), &local_size) == 0 &&
          getpeername(socket, peer.data(), &peer_size) == 0 &&
-         (peer.address().is_loopback() || peer.address() == local.address());
+         (GetUnmappedAddress(peer).is_loopback() || peer.address() == local.address());
 }
 
 }  // namespace
 
-Connection::Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout,
+Connection::Connection(FileDescriptor socket, const TlsOptions& tls, Duration timeout,
                        EventLoops& loops)
     : socket_(std::move(socket)),
-      tls_(tls_context != nullptr ? SSL_new(tls_context) : nullptr, SSL_free),
-      is_confidential_(tls_context != nullptr || HasLocalPeer(socket_.GetValue())),
+      tls_(tls.context != nullptr ? SSL_new(tls.context) : nullptr, SSL_free),
+      key_update_interval_bytes_(tls.key_update_interval_bytes),
+      is_confidential_(tls.context != nullptr || HasLocalPeer(socket_.GetValue())),
       executor_(std::make_shared<ConnectionExecutor>(loops, socket_.GetValue())),
       timeout_(timeout),
       wait_budget_(timeout) {
-  if (tls_context == nullptr) return;
+  if (tls.context == nullptr) return;
   RACKFS_CHECK(tls_ != nullptr && SSL_set_fd(tls_.get(), socket_.GetValue()) == 1);
   SSL_set_mode(tls_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_set_read_ahead(tls_.get(), 1);
@@ -112,14 +114,23 @@ absl::StatusOr<size_t> Connection::ReadSome(std::span<char> output) {
 
 absl::StatusOr<size_t> Connection::WriteSome(std::string_view first, std::string_view second) {
   return TransferBytes(POLLOUT, [&]() -> ssize_t {
-    if (tls_) {
-      const std::string_view bytes = first.empty() ? second : first;
-      return SSL_write(tls_.get(), bytes.data(), std::min(bytes.size(), kGiB));
-    }
+    if (tls_) return WriteEncrypted(first.empty() ? second : first);
     const std::array<iovec, 2> parts = {{{const_cast<char*>(first.data()), first.size()},
                                          {const_cast<char*>(second.data()), second.size()}}};
     return writev(socket_.GetValue(), parts.data(), parts.size());
   });
+}
+
+int Connection::WriteEncrypted(std::string_view bytes) {
+  const int result = SSL_write(tls_.get(), bytes.data(), std::min(bytes.size(), kGiB));
+  // OpenSSL refuses a key update while a write waits to be repeated.
+  if (result <= 0 || SSL_version(tls_.get()) < TLS1_3_VERSION) return result;
+  bytes_since_key_update_ += result;
+  if (bytes_since_key_update_ >= key_update_interval_bytes_ &&
+      SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    bytes_since_key_update_ = 0;
+  }
+  return result;
 }
 
 absl::Status Connection::WriteAll(std::string_view first, std::string_view second) {

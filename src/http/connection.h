@@ -16,6 +16,12 @@
 
 namespace rackfs::http {
 
+struct TlsOptions {
+  // Null for plain TCP.
+  SSL_CTX* context = nullptr;
+  uint64_t key_update_interval_bytes = 0;
+};
+
 // A TCP or TLS connection, whose calls block if its executor allows that. Waiting for the peer
 // consumes a time budget of at most `timeout`, and transferred bytes refill it, so a silent peer
 // and a peer that is slower than kMinBytesPerSecond both get DeadlineExceeded.
@@ -26,8 +32,8 @@ class Connection {
  public:
   static constexpr int64_t kMinBytesPerSecond = 1024;
 
-  // `socket` is non-blocking. `tls_context` is null for plain TCP.
-  Connection(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout, EventLoops& loops);
+  // `socket` is non-blocking.
+  Connection(FileDescriptor socket, const TlsOptions& tls, Duration timeout, EventLoops& loops);
 
   ConnectionExecutor& GetExecutor() const { return *executor_; }
 
@@ -64,9 +70,13 @@ class Connection {
   void RecordProgress(int64_t byte_count);
   absl::Status WaitForEvents(int events);
   absl::StatusOr<size_t> WriteSome(std::string_view first, std::string_view second);
+  // Returns the result of SSL_write().
+  int WriteEncrypted(std::string_view bytes);
 
   const FileDescriptor socket_;
   const std::unique_ptr<SSL, decltype(&SSL_free)> tls_;
+  const uint64_t key_update_interval_bytes_;
+  uint64_t bytes_since_key_update_ = 0;
   const bool is_confidential_;
   const std::shared_ptr<ConnectionExecutor> executor_;
   std::string unsent_output_;

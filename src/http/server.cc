@@ -9,10 +9,11 @@
 #include <thread>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/ip/v6_only.hpp>
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
+#include "http/certificate_loader.h"
 #include "http/request_loop.h"
 #include "runtime/linux/resolver.h"
 
@@ -33,8 +34,8 @@ constexpr TimePoint kNotIdle = TimePoint::max();
 
 // One connection and its thread.
 struct Worker {
-  Worker(FileDescriptor socket, SSL_CTX* tls_context, Duration timeout, EventLoops& loops)
-      : connection(std::move(socket), tls_context, timeout, loops) {}
+  Worker(FileDescriptor socket, const TlsOptions& tls, Duration timeout, EventLoops& loops)
+      : connection(std::move(socket), tls, timeout, loops) {}
 
   Task<> HandleRequest(const ServerOptions& options, bool is_excess, Exchange& exchange) {
     // The connection may have been evicted since its header arrived.
@@ -77,23 +78,19 @@ class ThreadedServer : public Server {
     for (const Worker& worker : workers_) worker.connection.Interrupt();
   }
 
-  absl::Status LoadCertificate() try {
+  absl::Status LoadCertificate() {
     if (options_.certificate_path.empty() && options_.private_key_path.empty()) return {};
-    tls_context_.emplace(asio::ssl::context::tls_server);
-    SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
-    tls_context_->use_certificate_chain_file(options_.certificate_path);
-    tls_context_->use_private_key_file(options_.private_key_path, asio::ssl::context::pem);
-    return absl::OkStatus();
-  } catch (const boost::system::system_error& error) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat(R"(cannot load the certificate "%s" with the private key "%s": %s)",
-                        options_.certificate_path, options_.private_key_path, error.what()));
+    return certificate_loader_.emplace(options_.certificate_path, options_.private_key_path)
+        .LoadFiles(options_.checks_certificate_dates_at_start);
   }
 
   absl::Status StartListening() try {
-    ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
-                     ResolveAddressBlocking(options_.address));
-    acceptor_ = asio::ip::tcp::acceptor(io_context_, endpoints.front());
+    ASSIGN_OR_RETURN(const Endpoint endpoint, ResolveListenAddress(options_.address));
+    acceptor_.open(endpoint.protocol());
+    acceptor_.set_option(asio::socket_base::reuse_address(true));
+    if (endpoint.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
+    acceptor_.bind(endpoint);
+    acceptor_.listen();
     // Accepted sockets inherit this option.
     acceptor_.set_option(asio::ip::tcp::no_delay(true));
     accept_thread_ = std::jthread([this](std::stop_token token) { AcceptConnections(token); });
@@ -104,7 +101,8 @@ class ThreadedServer : public Server {
   }
 
   std::string GetUrl() const override {
-    return (tls_context_ ? "https://" : "http://") + FormatEndpoint(acceptor_.local_endpoint());
+    return (certificate_loader_ ? "https://" : "http://") +
+           FormatEndpoint(acceptor_.local_endpoint());
   }
 
   bool DrainConnections(Duration timeout) override {
@@ -153,9 +151,10 @@ class ThreadedServer : public Server {
   void StartWorker(FileDescriptor socket) {
     const size_t admitted_count = std::ranges::count(workers_, true, &Worker::is_admitted);
     const bool is_admitted = admitted_count < options_.max_connection_count || EvictIdleWorker();
+    const TlsOptions tls{certificate_loader_ ? certificate_loader_->RefreshContext() : nullptr,
+                         options_.key_update_interval_bytes};
     Worker& worker = workers_.emplace_back(
-        std::move(socket), tls_context_ ? tls_context_->native_handle() : nullptr,
-        is_admitted ? options_.timeout : kExcessConnectionTimeout, loops_);
+        std::move(socket), tls, is_admitted ? options_.timeout : kExcessConnectionTimeout, loops_);
     worker.is_admitted = is_admitted;
     worker.allows_keep_alive = is_admitted;
     try {
@@ -184,7 +183,7 @@ class ThreadedServer : public Server {
   }
 
   const ServerOptions options_;
-  std::optional<asio::ssl::context> tls_context_;
+  std::optional<CertificateLoader> certificate_loader_;
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_{io_context_};
   EventLoops loops_;

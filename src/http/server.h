@@ -8,15 +8,20 @@
 
 #include "common/clock.h"
 #include "http/exchange.h"
+#include "runtime/linux/tls_limits.h"
 
 namespace rackfs::http {
 
 struct ServerOptions {
   // "HOST:PORT". Port 0 selects a free port.
   std::string address;
-  // PEM files. If they are set, the server speaks only HTTPS.
+  // PEM files. If they are set, the server speaks only HTTPS. A new connection uses their latest
+  // usable content.
   std::string certificate_path;
   std::string private_key_path;
+  bool checks_certificate_dates_at_start = true;
+  // The bytes that a TLS 1.3 connection sends under one key.
+  uint64_t key_update_interval_bytes = kKeyUpdateIntervalBytes;
   // At this limit, a new connection replaces the one that has waited longest for a request header.
   // If all are busy, its request goes to `overload_handler`.
   size_t max_connection_count = 1024;

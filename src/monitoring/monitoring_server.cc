@@ -65,6 +65,8 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartMonitoringServer(MonitoringOp
       {.address = options.address,
        .certificate_path = options.certificate_path,
        .private_key_path = options.private_key_path,
+       // An expired certificate must not keep a storage node down after a power cut.
+       .checks_certificate_dates_at_start = false,
        .max_connection_count = kMaxConnectionCount,
        .timeout = kConnectionTimeout,
        .handler = [handler = std::move(options.dashboard_handler)](http::Exchange& exchange) {

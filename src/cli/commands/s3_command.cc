@@ -1,4 +1,5 @@
 #include <condition_variable>
+#include <csignal>
 #include <mutex>
 
 #include "cli/client_command.h"
@@ -20,8 +21,8 @@ constexpr Duration kDefaultShutdownTimeout = 60s;
 // Objects and presigned URLs must not leave the host unencrypted by default.
 absl::Status RequireTlsOrLoopback(const http::ServerOptions& server) {
   if (!server.certificate_path.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveAddressBlocking(server.address));
-  if (endpoints.front().address().is_loopback()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const Endpoint endpoint, ResolveListenAddress(server.address));
+  if (endpoint.address().is_loopback()) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrFormat("--listen %s is not a loopback address, so data would cross the network "
                       "unencrypted; add --tls-certificate and --tls-key, or --allow-http",
@@ -34,6 +35,8 @@ absl::Status RunGateway(s3::GatewayOptions options, const std::string& metrics_a
     return absl::InvalidArgumentError("--max-connections and --idle-timeout must be positive");
   }
   RaiseDescriptorLimit();
+  // Certificate renewal hooks send this signal. Each new connection loads changed files anyway.
+  std::signal(SIGHUP, SIG_IGN);
   const std::stop_token stop_token = InterceptTerminationSignals();
   ASSIGN_OR_RETURN(const auto metrics_server,
                    monitoring::StartMonitoringServer({.address = metrics_address, .role = "s3"}));

@@ -81,6 +81,8 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   // The threads below inherit this mask, so only sigwait() receives the signals.
   pthread_sigmask(SIG_BLOCK, &termination_signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
+  // Certificate renewal hooks send this signal. Each new connection loads changed files anyway.
+  std::signal(SIGHUP, SIG_IGN);
 
   std::unique_ptr<http::Server> http_server;
   RuntimeThread heartbeat_thread;

@@ -107,6 +107,7 @@ std::string FormatPrometheusTargets(const std::vector<NodeConfig>& nodes) {
                                node.http_address.substr(node.http_address.rfind(':'));
     groups.push_back(
         {{"targets", {target}}, {"labels", {{"node", node.name}, {"rack", node.rack}}}});
+    if (!node.http_certificate_file.empty()) groups.back()["labels"]["__scheme__"] = "https";
   }
   return groups.dump(2) + "\n";
 }

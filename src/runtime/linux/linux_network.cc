@@ -33,6 +33,18 @@ Task<absl::Status> WaitUntilConnected(std::shared_ptr<Socket> socket, Endpoint e
 
 }  // namespace
 
+// The attempts to connect to the endpoints of one host.
+struct LinuxNetwork::ConnectionRace {
+  explicit ConnectionRace(Runtime& runtime) : completion(runtime) {}
+
+  bool IsUndecided() const { return !result.ok() && pending_count > 0; }
+
+  // The first connected socket, or else the latest error.
+  absl::StatusOr<std::shared_ptr<Socket>> result;
+  int pending_count = 0;
+  ConditionVariable completion;
+};
+
 uint64_t LinuxNetwork::GetDescriptorLimit() const {
   rlimit limit = {};
   return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
@@ -64,8 +76,8 @@ Task<absl::Status> LinuxNetwork::ProbeListener(Address address, TimePoint deadli
 absl::StatusOr<std::unique_ptr<Listener>> LinuxNetwork::Listen(const Address& address,
                                                                KeyResolver resolve_key,
                                                                bool use_encryption) {
-  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveAddressBlocking(address));
-  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, BindSocket(endpoints.front(), SOCK_STREAM));
+  ASSIGN_OR_RETURN(const Endpoint endpoint, ResolveListenAddress(address));
+  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, BindSocket(endpoint, SOCK_STREAM));
   if (listen(socket->GetHandle(), SOMAXCONN) < 0) return MakeSocketError("listen on", address);
   return StartTcpListener(loop_, workers_, std::move(socket), std::move(resolve_key),
                           use_encryption);
@@ -76,8 +88,8 @@ absl::StatusOr<std::unique_ptr<DatagramSocket>> LinuxNetwork::OpenDatagramSocket
   // An IPv6 wildcard socket reaches both families. IPv4 remains for kernels without IPv6.
   std::vector<Endpoint> endpoints = {Endpoint(boost::asio::ip::tcp::v6(), 0), Endpoint()};
   if (!address.empty()) {
-    ASSIGN_OR_RETURN(endpoints, ResolveAddressBlocking(address));
-    endpoints.resize(1);
+    ASSIGN_OR_RETURN(const Endpoint endpoint, ResolveListenAddress(address));
+    endpoints = {endpoint};
   }
   absl::Status error;
   for (const Endpoint& endpoint : endpoints) {
@@ -96,12 +108,31 @@ Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectToAnyEndpoint
                                                                                  bool is_hedged) {
   CO_ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints,
                       co_await resolver_.ResolveAddress(std::move(address), deadline));
-  absl::StatusOr<std::shared_ptr<Socket>> socket;
+  if (endpoints.size() == 1)
+    co_return co_await ConnectSocket(endpoints.front(), deadline, is_hedged);
+
+  // As in RFC 8305, an attempt starts once the previous one has failed or is late.
+  const auto race = std::make_shared<ConnectionRace>(loop_.runtime);
   for (const Endpoint& endpoint : endpoints) {
-    socket = co_await ConnectSocket(endpoint, deadline, is_hedged);
-    if (!absl::IsUnavailable(socket.status())) break;
+    ++race->pending_count;
+    loop_.runtime.Spawn(RunConnectionAttempt(race, endpoint, deadline, is_hedged));
+    if (race->IsUndecided())
+      co_await race->completion.Wait(loop_.runtime.GetTime() + kHedgeInterval);
+    if (race->result.ok()) break;
   }
-  co_return socket;
+  while (race->IsUndecided()) co_await race->completion.Wait(kNoDeadline);
+  co_return race->result;
+}
+
+Task<> LinuxNetwork::RunConnectionAttempt(std::weak_ptr<ConnectionRace> weak_race,
+                                          Endpoint endpoint, TimePoint deadline, bool is_hedged) {
+  absl::StatusOr<std::shared_ptr<Socket>> socket =
+      co_await ConnectSocket(endpoint, deadline, is_hedged);
+  const std::shared_ptr<ConnectionRace> race = weak_race.lock();
+  if (!race || race->result.ok()) co_return;
+  --race->pending_count;
+  race->result = std::move(socket);
+  race->completion.NotifyAll();
 }
 
 Task<absl::StatusOr<std::shared_ptr<Socket>>> LinuxNetwork::ConnectSocket(Endpoint endpoint,

@@ -27,9 +27,13 @@ class LinuxNetwork : public Network {
       const Address& address) override;
 
  private:
+  struct ConnectionRace;
+
   Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectToAnyEndpoint(Address address,
                                                                      TimePoint deadline,
                                                                      bool is_hedged);
+  Task<> RunConnectionAttempt(std::weak_ptr<ConnectionRace> weak_race, Endpoint endpoint,
+                              TimePoint deadline, bool is_hedged);
   Task<absl::StatusOr<std::shared_ptr<Socket>>> ConnectSocket(Endpoint endpoint, TimePoint deadline,
                                                               bool is_hedged);
   // Tries further sockets, one at a time, until `winner` is set. If one of them connects first, it

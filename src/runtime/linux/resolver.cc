@@ -3,10 +3,12 @@
 #include <netdb.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 #include <cstring>
 
 #include "common/status.h"
+#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
@@ -54,6 +56,7 @@ absl::StatusOr<std::vector<Endpoint>> LookUpAddress(const Address& address, int 
   freeaddrinfo(results);
   // IPv4 sorts first, so that a listener and its clients agree on the first choice.
   std::ranges::sort(endpoints, std::less<>());
+  endpoints.erase(std::ranges::unique(endpoints).begin(), endpoints.end());
   return endpoints;
 }
 
@@ -63,12 +66,24 @@ absl::StatusOr<std::vector<Endpoint>> ResolveAddressBlocking(const Address& addr
   return LookUpAddress(address, /*flags=*/0);
 }
 
-Address FormatEndpoint(const Endpoint& endpoint) {
+absl::StatusOr<Endpoint> ResolveListenAddress(const Address& address) {
+  ASSIGN_OR_RETURN(const std::vector<Endpoint> endpoints, ResolveAddressBlocking(address));
+  const Endpoint& endpoint = endpoints.front();
+  if (endpoint.address() != boost::asio::ip::address_v6::any()) return endpoint;
+  const FileDescriptor probe(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (probe.IsValid() || errno != EAFNOSUPPORT) return endpoint;
+  return Endpoint(boost::asio::ip::tcp::v4(), endpoint.port());
+}
+
+boost::asio::ip::address GetUnmappedAddress(const Endpoint& endpoint) {
   namespace ip = boost::asio::ip;
   ip::address host = endpoint.address();
-  if (host.is_v6() && host.to_v6().is_v4_mapped()) {
-    host = ip::make_address_v4(ip::v4_mapped, host.to_v6());
-  }
+  if (host.is_v4() || !host.to_v6().is_v4_mapped()) return host;
+  return ip::make_address_v4(ip::v4_mapped, host.to_v6());
+}
+
+Address FormatEndpoint(const Endpoint& endpoint) {
+  const boost::asio::ip::address host = GetUnmappedAddress(endpoint);
   if (host.is_v6()) return absl::StrFormat("[%s]:%d", host.to_string(), endpoint.port());
   return absl::StrFormat("%s:%d", host.to_string(), endpoint.port());
 }

@@ -19,6 +19,13 @@ using Endpoint = boost::asio::ip::tcp::endpoint;
 // Returns InvalidArgument for a malformed address and Unavailable for an unknown host.
 absl::StatusOr<std::vector<Endpoint>> ResolveAddressBlocking(const Address& address);
 
+// Returns the endpoint that a server binds for `address`, and can block on DNS. The host "::"
+// stands for all addresses of both families, so it becomes 0.0.0.0 on a kernel without IPv6.
+absl::StatusOr<Endpoint> ResolveListenAddress(const Address& address);
+
+// Returns the IP address of `endpoint`, and an IPv4-mapped one as IPv4.
+boost::asio::ip::address GetUnmappedAddress(const Endpoint& endpoint);
+
 Address FormatEndpoint(const Endpoint& endpoint);
 
 // Resolves addresses without blocking the loop. Results are cached and refreshed in the background,

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/constants.h"
 #include "common/status.h"
+#include "runtime/linux/tls_limits.h"
 
 namespace rackfs {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 // The bytes per system call. They stay in the L2 cache between the cipher and the kernel.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kRecordOverheadAllowanceBytes = 1 * kKiB;
-// RFC 8446 section 5.5 allows about 2^24.5 full records (360 GiB) under one AES-GCM key.
-constexpr uint64_t kKeyUpdateIntervalBytes = 64 * kGiB;
 
 // Consumes the error queue of this thread.
 absl::Status TakeTlsError(std::string_view operation) {

@@ -40,10 +40,7 @@ void UdpSocket::Send(const Address& destination, std::string bytes) {
     if (family_ == AF_INET6 && endpoint.address().is_v4()) {
       endpoint.address(ip::make_address_v6(ip::v4_mapped, endpoint.address().to_v4()));
     }
-    if (sendto(socket_->GetHandle(), bytes.data(), bytes.size(), 0, endpoint.data(),
-               endpoint.size()) >= 0) {
-      return;
-    }
+    sendto(socket_->GetHandle(), bytes.data(), bytes.size(), 0, endpoint.data(), endpoint.size());
   }
 }
 

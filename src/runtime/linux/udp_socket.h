@@ -13,6 +13,7 @@ class UdpSocket : public DatagramSocket {
   // `family` is that of `socket`.
   UdpSocket(const EventLoop& loop, Resolver& resolver, std::shared_ptr<Socket> socket, int family);
 
+  // Sends to every address of a host name, because any of them may discard packets silently.
   // Drops the datagram while the first lookup of a host name is pending.
   void Send(const Address& destination, std::string bytes) override;
   Task<Datagram> Receive() override;
