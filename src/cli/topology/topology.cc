@@ -273,7 +273,7 @@ class TopologyReader {
   std::string SelectListenHost(const std::string& host) const {
     const bool is_bindable =
         host == "localhost" || IsIpAddress(AF_INET, host) || IsIpAddress(AF_INET6, host);
-    return listen_host_.value_or(is_bindable ? host : "0.0.0.0");
+    return listen_host_.value_or(is_bindable ? host : "::");
   }
 
   NodeConfig common_config_;
