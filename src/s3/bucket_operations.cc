@@ -9,6 +9,7 @@
 #include "s3/operations.h"
 #include "s3/payload.h"
 #include "s3/publication.h"
+#include "s3/upload_store.h"
 #include "s3/xml.h"
 
 namespace rackfs::s3 {
@@ -105,11 +106,13 @@ absl::Status HeadBucket(Context& context) {
 
 absl::Status DeleteBucket(Context& context) {
   const ObjectName& name = context.request.object;
+  uint64_t bucket_id = 0;
   const absl::Status status = RepeatWhileChanged(context, [&]() -> absl::Status {
     RemoveOptions options{.expected_kind = EntryKind::kDirectory};
     ASSIGN_OR_RETURN(options.expected_file_id,
                      GetExpectedFileId(context.client.GetFileInfo(name.GetPath()).Get()));
     RETURN_IF_ERROR(CheckClientConnected(context));
+    bucket_id = *options.expected_file_id;
     return context.client.Remove(name.GetPath(), options).Get();
   });
   if (GetReason(status) == ErrorReason::kDirectoryNotEmpty) {
@@ -117,6 +120,10 @@ absl::Status DeleteBucket(Context& context) {
   }
   if (IsMissingEntry(status)) return MakeMissingBucketError(name.bucket);
   RETURN_IF_ERROR(status);
+  // Uploads that remain after an error expire. One with another id can belong to a new bucket.
+  VisitUploads(context.client, name, "", "", [&](const Upload& upload) {
+    return !upload.BelongsToBucket(bucket_id) || !IsRetryable(DiscardUpload(context, upload));
+  }).IgnoreError();
   return context.exchange.SendResponse(204);
 }
 

@@ -1,5 +1,7 @@
 #include "s3/object_store.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "client/posix_attributes.h"
 #include "http/encoding.h"
 #include "s3/conditions.h"
@@ -30,12 +32,15 @@ absl::Status MakeMissingBucketError(const std::string& bucket) {
   return MakeError("NoSuchBucket", "the bucket " + bucket + " does not exist");
 }
 
-absl::Status CheckBucket(Client& client, const std::string& bucket) {
+absl::StatusOr<uint64_t> FindBucketId(Client& client, const std::string& bucket) {
   const absl::StatusOr<FileInfo> directory = client.GetFileInfo("/" + bucket).Get();
-  if (directory.ok() ? directory->is_directory : !IsMissingEntry(directory.status())) {
-    return directory.status();
-  }
-  return MakeMissingBucketError(bucket);
+  if (directory.ok() && directory->is_directory) return directory->file_id;
+  if (directory.ok() || IsMissingEntry(directory.status())) return MakeMissingBucketError(bucket);
+  return directory.status();
+}
+
+absl::Status CheckBucket(Client& client, const std::string& bucket) {
+  return FindBucketId(client, bucket).status();
 }
 
 absl::Status TranslateLookupError(Client& client, const ObjectName& object, absl::Status status) {
@@ -67,7 +72,9 @@ absl::StatusOr<FileInfo> ResolveObject(Client& client, const ObjectName& object,
 }
 
 absl::StatusOr<CopySource> FindCopySource(Context& context) {
-  const std::string text = context.request.GetHeader("x-amz-copy-source");
+  // As at Amazon, "+" is a space in this header.
+  const std::string text =
+      absl::StrReplaceAll(context.request.GetHeader("x-amz-copy-source"), {{"+", "%20"}});
   ASSIGN_OR_RETURN(const http::Target target,
                    http::ParseTarget(text.starts_with('/') ? text : "/" + text));
   for (const auto& [parameter, value] : target.parameters) {

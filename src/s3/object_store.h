@@ -16,6 +16,8 @@ namespace rackfs::s3 {
 
 // Returns NoSuchBucket or AccessDenied unless the caller can read `bucket`.
 absl::Status CheckBucket(Client& client, const std::string& bucket);
+// Also returns the file id of its directory.
+absl::StatusOr<uint64_t> FindBucketId(Client& client, const std::string& bucket);
 absl::Status MakeMissingBucketError(const std::string& bucket);
 
 // Turns the library's error for a missing `object` into NoSuchBucket or NoSuchKey.

@@ -127,7 +127,7 @@ absl::Status ListMultipartUploads(Context& context) {
   const Request& request = context.request;
   ASSIGN_OR_RETURN(const ListingQuery query,
                    ParseListingQuery(request, request.GetParameter("key-marker"), "max-uploads"));
-  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
+  ASSIGN_OR_RETURN(const uint64_t bucket_id, FindBucketId(context.client, request.object.bucket));
   RETURN_IF_ERROR(context.ReserveMemory({.gateway_bytes = 4 * kMiB}));
   const std::string start_id = request.GetParameter("upload-id-marker");
   if (!IsValidUtf8(start_id)) return absl::InvalidArgumentError("upload-id-marker is malformed");
@@ -138,6 +138,11 @@ absl::Status ListMultipartUploads(Context& context) {
   uint64_t listed_count = 0;
   bool is_truncated = false;
   const auto add_upload = [&](const Upload& upload) {
+    if (!upload.BelongsToBucket(bucket_id)) {
+      // Releases its quota, because its owner can no longer find it.
+      CheckUploadBucket(context, upload).IgnoreError();
+      return true;
+    }
     const std::optional<std::string> common_prefix = query.FindCommonPrefix(upload.object.key);
     if (common_prefix && common_prefix <= last_key) return true;
     is_truncated = listed_count++ == query.max_count;

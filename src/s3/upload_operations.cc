@@ -131,6 +131,8 @@ absl::StatusOr<FileInfo> PublishUpload(Context& context, const Upload& upload, p
   ASSIGN_OR_RETURN(PublishOptions target,
                    PlanPublication(context, SelectHeaderAttributes(upload.record.attributes)));
   ASSIGN_OR_RETURN(target, FencePublication(context, std::move(target)));
+  // The fence detects only a later replacement of the bucket.
+  RETURN_IF_ERROR(CheckUploadBucket(context, upload));
   target.attributes.merge(EncodeDigest(digest, size, *target.modification_time_unix_ns));
   target.attributes.merge(EncodePartSizes(part_sizes));
   target.attributes[kUploadIdAttribute] = upload.upload_id;
@@ -216,8 +218,8 @@ absl::Status CreateMultipartUpload(Context& context) {
   if (request.object.IsDirectory()) {
     return absl::InvalidArgumentError(R"(a key that ends in "/" is a directory and has no parts)");
   }
-  RETURN_IF_ERROR(CheckBucket(context.client, request.object.bucket));
   Upload upload{.object = request.object};
+  ASSIGN_OR_RETURN(upload.bucket_id, FindBucketId(context.client, request.object.bucket));
   ASSIGN_OR_RETURN(upload.checksum_algorithm, FindRequestedAlgorithm(request));
   http::Fields headers;
   if (upload.checksum_algorithm) {

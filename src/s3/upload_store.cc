@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kAlgorithmAttribute = "s3.checksum_algorithm";
 constexpr const char* kFullObjectAttribute = "s3.full_object_checksum";
+constexpr const char* kBucketIdAttribute = "s3.bucket_id";
 constexpr char kUploadIdSeparator = '\x01';
 constexpr size_t kIdentifierLength = 32;
 constexpr size_t kPartNumberLength = 5;
@@ -64,6 +65,11 @@ absl::StatusOr<Upload> DecodeUpload(const std::string& bucket, const FileInfo& r
   if (record.attributes.contains(kAlgorithmAttribute)) {
     ASSIGN_OR_RETURN(upload.checksum_algorithm,
                      ParseAlgorithm(record.attributes.at(kAlgorithmAttribute)));
+  }
+  if (uint64_t bucket_id = 0;
+      record.attributes.contains(kBucketIdAttribute) &&
+      absl::SimpleAtoi(record.attributes.at(kBucketIdAttribute), &bucket_id)) {
+    upload.bucket_id = bucket_id;
   }
   return upload;
 }
@@ -216,6 +222,7 @@ absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
     attributes[kAlgorithmAttribute] = GetAlgorithmName(*upload.checksum_algorithm);
   }
   if (upload.has_full_object_checksum) attributes[kFullObjectAttribute] = "1";
+  if (upload.bucket_id) attributes[kBucketIdAttribute] = std::to_string(*upload.bucket_id);
   std::string upload_id = GenerateIdentifier();
   RETURN_IF_ERROR(
       CreateKeyedFile(client, upload,
@@ -232,9 +239,21 @@ absl::StatusOr<Upload> FindUpload(Context& context) {
     const std::string key = GetUploadKey(name, upload_id);
     ASSIGN_OR_RETURN(const ListPage page, context.client.ListStagingFiles({.prefix = key}).Get());
     const auto record = std::ranges::find(page.entries, key, &FileInfo::name);
-    if (record != page.entries.end()) return DecodeUpload(name.bucket, *record);
+    if (record != page.entries.end()) {
+      ASSIGN_OR_RETURN(Upload upload, DecodeUpload(name.bucket, *record));
+      RETURN_IF_ERROR(CheckUploadBucket(context, upload));
+      return upload;
+    }
   }
   RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
+  return MakeNoSuchUploadError();
+}
+
+absl::Status CheckUploadBucket(Context& context, const Upload& upload) {
+  ASSIGN_OR_RETURN(const uint64_t bucket_id, FindBucketId(context.client, upload.object.bucket));
+  if (upload.BelongsToBucket(bucket_id)) return absl::OkStatus();
+  // Files that remain after an error expire.
+  DiscardUpload(context, upload).IgnoreError();
   return MakeNoSuchUploadError();
 }
 

@@ -22,9 +22,13 @@
 namespace rackfs::s3 {
 
 struct Upload {
+  bool BelongsToBucket(uint64_t file_id) const { return bucket_id.value_or(file_id) == file_id; }
+
   ObjectName object;
   std::string upload_id;
   FileInfo record;
+  // The file id of the bucket. A record of release 0.3.0 or earlier has none.
+  std::optional<uint64_t> bucket_id;
   std::optional<Algorithm> checksum_algorithm;
   // The object's checksum is the CRC of its content, rather than a hash of the parts' checksums.
   bool has_full_object_checksum = false;
@@ -51,6 +55,10 @@ absl::StatusOr<std::string> CreateUpload(Client& client, const Upload& upload,
 
 // Returns the upload that the request names, or NoSuchUpload.
 absl::StatusOr<Upload> FindUpload(Context& context);
+
+// Returns NoSuchBucket if the bucket of `upload` is absent. If another bucket has replaced it,
+// discards `upload` and returns NoSuchUpload.
+absl::Status CheckUploadBucket(Context& context, const Upload& upload);
 
 // Calls `visit_upload` in the order of key and upload id until it returns false. Starts after
 // (`start.key`, `start_upload_id`), or after all uploads of that key if the id is empty.

@@ -204,3 +204,29 @@ def test_parts_of_an_object_are_read_by_number(shared_cluster, s3, bucket, expec
     shared_cluster.run_command("append", "-", f"/{bucket}/copy", stdin=b"!")
     response = s3.get_object(**name, PartNumber=1)
     assert "PartsCount" not in response and response["Body"].read() == b"".join(CONTENTS) + b"!"
+
+
+def test_deletion_of_a_bucket_discards_its_uploads(shared_cluster, s3, bucket):
+    upload_parts(s3, create_upload(s3, bucket), [b"part"])
+    assert shared_cluster.get_report("uploads", "list", f"/{bucket}")
+
+    s3.delete_bucket(Bucket=bucket)
+    s3.create_bucket(Bucket=bucket)
+
+    assert shared_cluster.get_report("uploads", "list", f"/{bucket}") == []
+
+
+def test_recreated_bucket_has_no_multipart_upload(shared_cluster, s3, bucket, expect_error):
+    upload = create_upload(s3, bucket)
+    parts = upload_parts(s3, upload, [b"part"])
+    create_upload(s3, bucket, "listed")
+
+    shared_cluster.run_command("rm", "-r", f"/{bucket}")
+    s3.create_bucket(Bucket=bucket)
+    new_upload = create_upload(s3, bucket)
+
+    with expect_error("NoSuchUpload"):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    [listed_upload] = s3.list_multipart_uploads(Bucket=bucket)["Uploads"]
+    assert listed_upload["UploadId"] == new_upload["UploadId"]
+    assert shared_cluster.list_names(f"/{bucket}") == []

@@ -349,3 +349,15 @@ def test_listing_enters_a_prefix_above_the_key_limit(shared_cluster, s3, bucket)
 
     assert (s3.list_objects_v2(Bucket=bucket)["Contents"]
             == s3.list_objects_v2(Bucket=bucket, Prefix=prefix).get("Contents"))
+
+
+@pytest.mark.parametrize(("source", "expected_content"),
+                         [("a+b", b"a b"), ("a%20b", b"a b"), ("a%2Bb", b"a+b")])
+def test_plus_sign_in_a_copy_source_is_a_space(gateway, s3, bucket, source, expected_content):
+    for key in ["a b", "a+b"]:
+        s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
+
+    gateway.send_request("PUT", f"/{bucket}/copy",
+                         headers={"x-amz-copy-source": f"{bucket}/{source}"})
+
+    assert gateway.send_request("GET", f"/{bucket}/copy") == (200, expected_content)
