@@ -121,6 +121,7 @@ current product.
 ## Operations
 
 - [Deployment](deployment.md)
+- [Certificate renewal and host addresses](certificate-renewal.md)
 - [Running the manual](manual-commands.md)
 - [Raising the feature level](upgrade.md)
 - [Local cluster launcher](local-cluster-launcher.md)

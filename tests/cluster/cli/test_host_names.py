@@ -24,8 +24,12 @@ class NamedCluster(DeployedCluster):
 
     def format_topology(self):
         ports = iter(range(7000, 7100))
+        text = super().format_topology()
+        # A data directory has the name of its node, which includes the port of a chunkserver.
+        for port, host in enumerate(HOSTS, 7000):
+            text = text.replace(f"/data/{host}", f"/data/{host}-{port}")
         return re.sub(r"\[\[(masters|chunkservers)]]",
-                      lambda match: f"{match[0]}\nport = {next(ports)}", super().format_topology())
+                      lambda match: f"{match[0]}\nport = {next(ports)}", text)
 
 
 @pytest.fixture
