@@ -13,6 +13,24 @@ TEST(SimulationTest, SeedReplaysIdentically) {
   }
 }
 
+TEST(SimulationTest, VerificationOutlastsLateDrainsAndFullDisks) {
+  using enum FaultKind;
+  for (const uint64_t seed : {54, 101, 148, 671}) {
+    Scenario scenario{.seed = seed,
+                      .faults = {.kinds = {kDrainServer, kFillDisk, kKillLeader},
+                                 .mean_interval = 100ms,
+                                 .max_duration = 2s},
+                      .client_count = 1,
+                      .workers_per_client = 1,
+                      .transfer_weight = 4,
+                      .duration = 3s};
+    scenario.cluster.rack_count = 4;
+    scenario.cluster.chunkservers_per_rack = 1;
+    scenario.cluster.disks_per_chunkserver = 1;
+    EXPECT_OK(RunSimulation(scenario).status) << "seed=" << seed;
+  }
+}
+
 TEST(SimulationTest, RandomOperationSequencesAgreeWithFileModel) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     const SimulationResult result =

@@ -225,8 +225,9 @@ void FaultInjector::InjectDiskFault(FaultKind kind, ServerNode& node) {
       conditions.is_full, conditions.failing_sync_count, conditions.error_probability,
       conditions.error_number, ToSeconds(duration_));
 
-  ScheduleRecovery([&disk] {
+  ScheduleRecovery([this, &node, &disk] {
     DiskConditions& current = disk.GetConditions();
+    if (current.is_full && !node.is_master) record_.full_disk_end_time = world_.GetTime();
     current = {.bytes_per_second = current.bytes_per_second, .sync_latency = current.sync_latency};
     disk.EvictCache();
   });
@@ -400,6 +401,7 @@ Task<> FaultInjector::ReplaceMaster(Duration shutdown_delay) {
 }
 
 Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
+  ++record_.pending_drain_count;
   proto::DrainRequest request;
   request.set_target(name);
   const absl::Status status = (co_await operator_.core->DrainTarget(request)).status();
@@ -409,6 +411,7 @@ Task<> FaultInjector::DrainServer(std::string name, Duration duration) {
   request.set_is_cancellation(true);
   while (!(co_await operator_.core->DrainTarget(request)).ok())
     co_await operator_.process->GetRuntime().Sleep(1s);
+  --record_.pending_drain_count;
 }
 
 Task<> FaultInjector::ReturnDiskToService(ServerNode& node, size_t disk_index) {

@@ -131,11 +131,22 @@ class Simulation {
     if (team_client_.core != nullptr) RETURN_IF_ERROR(CloseClient(team_client_));
     const TimePoint start_time = GetRequiredReadStartTime();
     if (start_time > world_.GetTime()) world_.RunFor(start_time - world_.GetTime());
+    if (scenario_.transfer_weight > 0) RETURN_IF_ERROR(WaitForWritableRacks());
     const ClientNode client = cluster_.StartClient("verifier");
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(RunStep(client, workload->VerifyFiles(*client.core), "verification failed"));
     }
     return CloseClient(client);
+  }
+
+  // The verification of transfers uploads files. A delayed drain or report of a full disk could
+  // remove one of the three writable racks that the probes have found.
+  absl::Status WaitForWritableRacks() {
+    const TimePoint report_time = fault_record_.full_disk_end_time + kHealthReportDelay;
+    if (report_time > world_.GetTime()) world_.RunFor(report_time - world_.GetTime());
+    if (!RunUntil([this] { return fault_record_.pending_drain_count == 0; }, kRecoveryTimeout))
+      return absl::InternalError("a drain was not cancelled after the faults ended");
+    return absl::OkStatus();
   }
 
   absl::Status WaitForRepair() {
