@@ -165,6 +165,14 @@ Scenario DrawStreamScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawLargeScenario(uint64_t seed) {
+  SeededRandom random(seed);
+  Scenario scenario = DrawScenario(seed);
+  scenario.cluster.rack_count = random.GetInRange(7, 12);
+  scenario.cluster.disks_per_chunkserver = random.ChooseValue({2, 5, 12});
+  return scenario;
+}
+
 Scenario DrawDefaultScenario(uint64_t seed) {
   if (seed % 4 != 0) return DrawScenario(seed);
   Scenario scenario = DrawStreamScenario(seed);
