@@ -35,3 +35,5 @@ with four and none; the noise is as large as the difference.
 
 **Test.** `SmallGroupTest.ZeroedLastRecordLosesNoCommit`, `MasterWithLostCommitsAnswersNoRead` and
 `RestoreDataTest.MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem` failed before the fix.
+
+**Fixed in 0.4.0** by a [change of design](../master-group-sizes.md).

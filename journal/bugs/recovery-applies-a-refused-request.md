@@ -1,4 +1,4 @@
-# A recovery applies a request that the lost masters refused (open)
+# A recovery applies a request that the lost masters refused
 
 **Found by** a model that read the recovery, and reproduced in a simulation by the model that examined the lead.
 
@@ -12,3 +12,5 @@ and a proposal without a logged result ends with an unknown outcome. Here the re
 Dropping the entries after that index would lose acknowledged changes, also in a recovery from a survivor that has missed nothing.
 
 **Test.** `test_recovery_applies_no_refused_request` is an expected failure.
+
+**Fixed in 0.4.0** by a [change of design](../uncommitted-suffix.md).

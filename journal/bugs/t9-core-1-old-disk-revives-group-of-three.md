@@ -28,3 +28,5 @@ No election rule covers two old configurations while the later members are unrea
 before the change, with the third rack lost, and a group of three must elect a leader in that case.
 
 **Tests.** `SmallGroupTest.GrowsOnlyIfEveryMemberHasStoredTheMembership` and `MemberWhoseFailureIsUndetectedPreventsTheFifthMember` failed before the fix.
+
+**Fixed in 0.4.0** by a [change of design](../master-group-sizes.md).

@@ -1,4 +1,4 @@
-# A recovery applied a write whose bytes a seal had discarded (open)
+# A recovery applied a write whose bytes a seal had discarded
 
 **Found by** a model that tested the operator's procedures.
 
@@ -19,3 +19,5 @@ Keeping the bytes would not help if all three replicas are replaced, since a cop
 That includes an unchosen publication, a lead of a model that tested the fixes: the upload's chunks are deleted when its session expires, and the recovery replaces the old file with a lost one.
 
 **Test.** `test_recovery_finds_the_bytes_of_an_unchosen_commit` is an expected failure for an append, an overwrite, a publication, a purge and moved replicas.
+
+**Fixed in 0.4.0** by a [change of design](../uncommitted-suffix.md).

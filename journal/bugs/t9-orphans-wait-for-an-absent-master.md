@@ -1,4 +1,4 @@
-# Orphans keep their space while a former leader is down (open)
+# Orphans keep their space while a former leader is down
 
 **Found by** a model that tested the fixes, from the code, and reproduced in the simulator.
 
@@ -9,3 +9,5 @@ The deletion of a failed repair's copy is scheduled in the same way.
 The state does not distinguish them. No fix was tried.
 
 **Test.** `test_orphan_is_deleted_while_a_master_is_down` is an expected failure.
+
+**Fixed in 0.4.0** by a [change of design](../uncommitted-suffix.md).

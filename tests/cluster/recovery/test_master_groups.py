@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from local_cluster import wait_until
+from test_master_recovery import empty_data_directories
 
 
 def kill_nodes(cluster, **fields):
@@ -34,6 +35,21 @@ def test_default_group_restarts_without_a_rack_and_keeps_the_commit(cluster, rac
     lose_commit_on_one_disk(cluster)
 
     cluster.start_nodes("--except-rack=rack3")
+
+    assert cluster.list_names("/") == ["acknowledged"]
+
+
+@pytest.mark.parametrize("master_count", [4, 6])
+def test_even_group_loses_nothing_with_half_of_its_disks(cluster, master_count):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--masters", master_count)
+    masters = cluster.get_nodes(role="master")
+    for node in masters[master_count // 2 + 1:]:
+        kill_nodes(cluster, name=node.name)
+    cluster.run_command("mkdir", "/acknowledged")
+    kill_nodes(cluster)
+    empty_data_directories(masters[:master_count // 2])
+
+    cluster.start_nodes()
 
     assert cluster.list_names("/") == ["acknowledged"]
 

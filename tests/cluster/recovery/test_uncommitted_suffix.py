@@ -6,6 +6,8 @@ from test_master_groups import kill_nodes
 from test_master_recovery import empty_data_directories
 
 MAX_ATTEMPT_COUNT = 20
+# The new ballot, and the command that records the recovery.
+RECOVERY_ENTRY_COUNT = 2
 
 
 def stop_masters_after_a_commit(cluster):
@@ -21,6 +23,17 @@ def stop_masters_after_a_commit(cluster):
         if state["commit_log_index"] < state["last_log_index"]:
             return node, str(attempt)
     pytest.fail(f"the commit index was stored before each of {MAX_ATTEMPT_COUNT} kills")
+
+
+def test_option_discards_the_suffix(cluster):
+    survivor, _ = stop_masters_after_a_commit(cluster)
+    config = ("--config", survivor.config_file)
+    commit_index = cluster.get_report("master-state", "inspect", *config)["commit_log_index"]
+
+    cluster.run_command("master-state", "recover", "--uncommitted=discard", *config)
+
+    state = cluster.get_report("master-state", "inspect", *config)
+    assert state["last_log_index"] == commit_index + RECOVERY_ENTRY_COUNT
 
 
 @pytest.mark.parametrize("stops_chunkservers", [False, True])
