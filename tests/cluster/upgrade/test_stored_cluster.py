@@ -8,11 +8,13 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, CommandLine, generate_bytes
+from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from s3_gateway import Gateway
 from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, RELEASE_LEVELS,
                             describe_cluster)
+from test_master_groups import kill_nodes
 from test_master_recovery import empty_data_directories, start_restored_cluster
+from test_server_quorum import start_nodes_except
 
 
 @pytest.fixture(params=RELEASE_LEVELS)
@@ -66,7 +68,10 @@ def test_snapshot_log_and_replicas_open_whole(stored_cluster):
 
 
 def test_level_is_raised_once_every_server_is_known(stored_cluster):
-    stored_cluster.start_nodes("--except-rack=rack3")
+    # Three restarted masters elect a leader only together.
+    start_nodes_except(stored_cluster, stored_cluster.get_nodes(name="chunkserver3"))
+    wait_until(lambda: stored_cluster.get_report("status")["safety"]["tolerated_master_failures"])
+    kill_nodes(stored_cluster, name="master3")
     message = stored_cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
     assert "master3, chunkserver3" in message
     stored_cluster.start_nodes()
