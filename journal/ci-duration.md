@@ -44,5 +44,8 @@ Those four are off. Every check of version 19 is still on.
 
 The unit tests under ASan count as computing: they took 13 minutes with four jobs, and all 38 passed at niceness 15 under that load.
 
+A first version ran all tests under TSan as one late step. It took 415 s, of which one shard of `client_test` took 339 s, so that step would have ended
+the run. Its unit tests are now a step that starts first. Its build omits the targets that do not run, and takes 117 s. The known bugs take 188 s, and one of them 169 s.
+
 The 24 timed tests took 13 minutes serially. On three sets of ten cores, each with a network namespace, they passed with unchanged bounds in 261 s.
 The longest, the audit, takes 132 s. A fourth set would leave the testbed exactly the eight cores that it needs.
