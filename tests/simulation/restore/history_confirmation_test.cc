@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "master/control/cluster_controller.h"
+#include "protocol/master_methods.h"
 #include "simulation/restore/restore_fixture.h"
 
 namespace rackfs {
@@ -170,6 +171,21 @@ TEST_F(HistoryConfirmationTest, RestartsOfEveryLeaderNeedNoServerQuorum) {
   CutPower({cluster_->FindLeader()});
 
   ExpectChangeWithinFailoverBound("/directory");
+}
+
+TEST_F(HistoryConfirmationTest, UnconfirmedMastersRenewNoReadDelegation) {
+  StartCluster(1);
+  CutPower(SelectNodes(""));
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(10s);
+  auto& rpc_client = client_.process->CreateComponent<RpcClient>(
+      client_.process->GetRuntime(), cluster_->GetServerClientOptions());
+
+  const auto response = client_.RunTask(
+      rpc_client.Call(kDelegateMethod, SimulatedCluster::GetAddress(*cluster_->FindLeader()),
+                      proto::DelegationRequest(), {.deadline = GetWorld().GetTime() + 5s}));
+
+  EXPECT_THAT(response.status().ToString(), HasSubstr("too few chunkservers"));
 }
 
 TEST_F(HistoryConfirmationTest, OperatorConfirmsRestartedMastersWithoutAQuorum) {
