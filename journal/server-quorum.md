@@ -67,5 +67,5 @@ Simulated time until a `mkdir` succeeds, with five masters and five racks of two
 ## What remains impossible
 
 If no quorum of the old state's servers has stored a stamp of the lost changes, the reachable disks can equal those of a healthy earlier cluster. Closing that gap would need chunkservers to sync every commit,
-which makes them masters. A server that returns from the dead votes again even while the masters are unconfirmed, which changes the list that quorums are drawn from. Otherwise a cluster whose
+which makes them masters. A dead server that registers again votes even while the masters are unconfirmed, which changes the list that quorums are drawn from. Otherwise a cluster whose
 servers had all been declared dead could not restart unattended.

@@ -10,5 +10,7 @@ own, `client.toml` pointed to it, and every `replace-master` succeeded there. Th
 **Fix.** `init` refuses such a topology. The restore of a backup after the loss of every master's host needs one, and now passes `--masters-lost`.
 
 **Remains.** `init` compares only with its previous output, so several runs without `replace-master` in between can still reach that state.
+Since 0.4.0 such a group serves no client, because no [server quorum](../server-quorum.md) confirms it, and it freezes when a chunkserver reports
+(`EmptyGroupDoesNotServeAsANewCluster`).
 
 **Test.** `test_replacement_of_all_masters_needs_the_flag_for_their_loss` in `tests/cluster/cli/test_init.py`.
