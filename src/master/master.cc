@@ -6,6 +6,7 @@
 #include "master/control/cluster_controller.h"
 #include "master/control/leader_handover.h"
 #include "master/control/liveness/liveness.h"
+#include "master/encoding/parity_maintenance.h"
 #include "master/expiry_manager.h"
 #include "master/service/administration_service.h"
 #include "master/service/chunk_locator.h"
@@ -144,6 +145,8 @@ Task<absl::Status> Master::Start() {
   components_->expiry_manager.Start();
   components_->team_load.Start();
   components_->compactor.Start();
+  runtime_.Spawn(
+      MaintainParity(runtime_, components_->controller, options_.settings.parity_interval));
   co_return absl::OkStatus();
 }
 

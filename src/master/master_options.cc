@@ -26,6 +26,9 @@ void MasterSettings::Register(SettingsRegistry& registry) {
                        "Least time between two searches for fragmented files and mostly "
                        "unreferenced chunks. A file is compacted only after being unchanged for "
                        "this long.");
+  registry.AddDuration("parity.interval", &parity_interval,
+                       "Experimental. Least time between two searches for chunks without parity. "
+                       "By default, no parity is created.");
   control.Register(registry);
   paxos.Register(registry);
 }

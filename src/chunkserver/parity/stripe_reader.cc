@@ -102,13 +102,18 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
   }
   std::ranges::sort(candidates, {},
                     [&](size_t index) { return std::pair(members_[index].is_failing, index); });
+  const auto required_count =
+      static_cast<ptrdiff_t>(code_.GetDataCount() + (requires_extra_member_ ? 1 : 0));
   absl::Status error = absl::DataLossError("too few members have sources");
   for (auto candidate = candidates.begin();;) {
     const ptrdiff_t missing_count =
-        static_cast<ptrdiff_t>(code_.GetDataCount()) -
-        std::ranges::count_if(buffers, &std::optional<Buffer>::has_value);
+        required_count - std::ranges::count_if(buffers, &std::optional<Buffer>::has_value);
     if (missing_count <= 0) break;
-    if (missing_count > candidates.end() - candidate) {
+    if (const ptrdiff_t deficit = missing_count - (candidates.end() - candidate); deficit > 0) {
+      if (requires_extra_member_ && deficit == 1) {
+        error =
+            absl::UnavailableError("no member is left for a check until the stripe is repaired");
+      }
       co_return AddContext(
           error, absl::StrFormat("cannot decode: chunk_id=%016x offset=%d", chunk_id, offset));
     }
@@ -157,7 +162,7 @@ Task<absl::StatusOr<Buffer>> StripeReader::FetchMember(size_t index, uint64_t of
                       co_await limiter_.Acquire(EstimateWireBytes(length), deadline_));
   RepairSources sources(server_, disk_, member.chunk.chunk_id(), member.sources, limiter_,
                         deadline_);
-  sources.RequireCommittedChecksums(member.chunk);
+  if (!requires_extra_member_) sources.RequireCommittedChecksums(member.chunk);
   absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, length);
   member.is_failing = !data.ok();
   if (!data.ok()) co_return sources.ClassifyError(data.status());

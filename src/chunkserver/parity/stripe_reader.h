@@ -33,6 +33,10 @@ class StripeReader {
   StripeReader(ServerContext& server, ServedDisk& disk, const proto::StripeLayout& layout,
                uint64_t bytes_per_second, TimePoint deadline);
 
+  // Makes DecodeRange() read one more member and compare it, so that each result is checked by
+  // itself. The CRCs of the layout are then not used.
+  void RequireExtraMember() { requires_extra_member_ = true; }
+
   void SetRate(uint64_t bytes_per_second);
   // Returns the length of a range that keeps the pacing smooth.
   uint64_t ChooseSliceBytes() const;
@@ -43,8 +47,8 @@ class StripeReader {
   // if they contradict each other or the zeros after the end of a member.
   Task<absl::StatusOr<Slice>> ReadSlice(uint64_t offset, uint64_t length);
 
-  // Computes a range of the member `chunk_id` from as few others as possible. The caller must
-  // compare the whole member with its committed CRC before it uses any of it.
+  // Computes a range of the member `chunk_id` from as few others as possible. Without
+  // RequireExtraMember(), only the committed CRC of the whole member verifies the result.
   Task<absl::StatusOr<Buffer>> DecodeRange(ChunkId chunk_id, uint64_t offset, uint64_t length);
 
  private:
@@ -68,6 +72,7 @@ class StripeReader {
   const TimePoint deadline_;
   RateLimiter limiter_;
   std::vector<Member> members_;
+  bool requires_extra_member_ = false;
 };
 
 }  // namespace rackfs

@@ -77,6 +77,20 @@ class StripeReaderTest : public ChunkserverTest {
     return Await(Call(kRepairReplicasMethod, third_, request)).value().header.outcomes(0);
   }
 
+  // Reads the last `length` bytes of the first member through a decoder.
+  absl::StatusOr<std::string> ReadDegradedSuffix(uint64_t length) {
+    proto::DecodingGrant decoding;
+    decoding.add_decoder_disk_ids(third_.disk_id);
+    *decoding.mutable_stripe() = layout_;
+    proto::ChunkGrant grant = MakeGrant(chunks_[0].id);
+    grant.set_decoding_grant(decoding.SerializeAsString());
+    auto request =
+        MakeReadRequest<proto::ReadChunkRequest>(third_, chunks_[0].id, kLength - length, length);
+    request.set_read_token(SignGrant(grant));
+    ASSIGN_OR_RETURN(const auto reply, Await(Call(kReadChunkMethod, third_, request)));
+    return std::string(reply.payload.GetView());
+  }
+
   uint64_t bytes_per_second_ = 20 * kMiB;
   std::vector<TestChunk> chunks_;
   proto::StripeLayout layout_;
@@ -160,6 +174,17 @@ TEST_F(StripeReaderTest, RateAppliesToAllFetchedBytes) {
   RemoveSource(4);
   EXPECT_OK(ComputeRange(third_).status());
   EXPECT_GT(world_.GetTime() - rebuild_time, 9s);
+}
+
+TEST_F(StripeReaderTest, DegradedReadReturnsOnlyCheckedBytes) {
+  RemoveSource(0);
+  EXPECT_EQ(ReadDegradedSuffix(100'000).value(), chunks_[0].data.substr(kLength - 100'000));
+  FalsifyParity(3);
+  EXPECT_FALSE(ReadDegradedSuffix(100).ok());
+  RemoveSource(4);
+  EXPECT_TRUE(absl::IsUnavailable(ReadDegradedSuffix(100).status()));
+  RemoveSource(3);
+  EXPECT_TRUE(absl::IsDataLoss(ReadDegradedSuffix(100).status()));
 }
 
 TEST_F(StripeReaderTest, RefusesInvalidRequests) {

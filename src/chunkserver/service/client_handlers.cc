@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "chunkserver/parity/degraded_read.h"
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
@@ -83,20 +84,31 @@ uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
   return request.verify_data() ? kCheckBufferBytes : kBlockBytes;
 }
 
+// The arguments must outlive the task.
+Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
+                                                  const RequestContext& context,
+                                                  const AdmittedRead& read,
+                                                  const proto::ReadChunkRequest& request) {
+  const ChunkId chunk_id = read.grant.chunk_id();
+  if (auto stripe = FindStripeToDecode(read.grant, read.disk->id)) {
+    co_return co_await ReadDegradedRange(server, *read.disk, *std::move(stripe), chunk_id,
+                                         request.offset(), request.length(), context.deadline);
+  }
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await read.disk->store.GetReplica(chunk_id));
+  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
+  co_return co_await read.disk->store.ReadRange(replica, request.offset(), request.length(),
+                                                IoContext(context.team_id, context.deadline));
+}
+
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
     ServerContext& server, RequestContext context, Message<proto::ReadChunkRequest> request) {
   const proto::ReadChunkRequest& header = request.header;
   CO_ASSIGN_OR_RETURN(const AdmittedRead read,
                       co_await AdmitRead(server, context, header, kMaxFrameBytes,
                                          context.has_own_pool ? 0 : EstimateReadBytes(header)));
-  CO_ASSIGN_OR_RETURN(const auto replica,
-                      co_await read.disk->store.GetReplica(read.grant.chunk_id()));
-  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
-  CO_ASSIGN_OR_RETURN(BlockRange range, co_await read.disk->store.ReadRange(
-                                            replica, header.offset(), header.length(),
-                                            IoContext(context.team_id, context.deadline)));
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadGrantedRange(server, context, read, header));
   server.client_reads.AddBytes(range.data.size());
-  co_return MakeReadReply(*read.disk, replica->chunk_id, header.offset(), std::move(range));
+  co_return MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
 }
 
 Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(

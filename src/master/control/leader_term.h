@@ -29,6 +29,12 @@ class LeaderTerm final : public ClusterObserver {
   const RedundancyTracker& GetTracker() const { return tracker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
+  // Like HasWaitingRepairs(), but false if only trims, drains and moves are queued.
+  bool HasWaitingUrgentRepairs() const {
+    return HasWaitingRepairs() && (repair_queue_.GetByteCount(RepairPriority::kLastReplica) > 0 ||
+                                   repair_queue_.GetByteCount(RepairPriority::kRepair) > 0);
+  }
+  RepairDispatcher& GetDispatcher() { return dispatcher_; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
 
   // Returns Unavailable with a retry delay until the state of every chunkserver has been derived.

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "master/control/placement/file_capacity.h"
+#include "master/encoding/stripe_sources.h"
 #include "protocol/signed_message.h"
 
 namespace rackfs {
@@ -17,6 +18,10 @@ constexpr Duration kCapacityCacheLifetime = 1s;
 // Bounds the work of GetVerificationTimeMs().
 constexpr size_t kMaxVerifiedExtentCount = 8192;
 constexpr std::string_view kGoodState = "good";
+
+constexpr int kMaxDecoderCount = 8;
+// Such a token has several kilobytes. A reader repeats its lookup when it reaches a later extent.
+constexpr int kMaxDecodedExtentCount = 16;
 
 }  // namespace
 
@@ -51,7 +56,22 @@ absl::Status ChunkLocator::CheckCanSignTokens() const {
   return absl::UnavailableError("the clocks of a majority of the masters are not known yet");
 }
 
-void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details) const {
+void ChunkLocator::LocateExtents(proto::QueryResponse& response, bool include_details) const {
+  int remaining_count = include_details ? 0 : kMaxDecodedExtentCount;
+  for (proto::LocatedExtent& extent : *response.mutable_extents()) {
+    const ChunkId chunk_id = extent.extent().chunk_id();
+    const Stripe* stripe = chunk_id != 0 && remaining_count > 0
+                               ? state_.GetClusterState().GetStripes().FindCommittedStripe(chunk_id)
+                               : nullptr;
+    const bool needs_decoders =
+        stripe != nullptr && ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty();
+    if (needs_decoders) --remaining_count;
+    LocateExtent(extent, include_details, needs_decoders ? stripe : nullptr);
+  }
+}
+
+void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details,
+                                const Stripe* stripe) const {
   const ChunkId chunk_id = extent.extent().chunk_id();
   if (chunk_id == 0) return;
   proto::ChunkGrant grant;
@@ -87,7 +107,50 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
   const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(chunk_id);
   grant.mutable_committed_chunk()->set_length(chunk.length);
   grant.mutable_committed_chunk()->set_crc32c(chunk.crc32c);
+  if (stripe != nullptr) AddDecoders(*stripe, extent, grant);
   extent.set_read_token(SignGrant(std::move(grant)));
+}
+
+DiskList ChunkLocator::ListResponsiveDisks(ChunkId chunk_id, ReplicaState state) const {
+  DiskList disks;
+  for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
+    const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
+    if (replica.state == state && GetServers().IsDiskAvailable(replica.disk_index) &&
+        !IsServerSilent(disk.server_index) &&
+        !liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id)) {
+      disks.push_back(DiskIndex{replica.disk_index});
+    }
+  }
+  return disks;
+}
+
+void ChunkLocator::AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
+                               proto::ChunkGrant& grant) const {
+  proto::DecodingGrant decoding;
+  proto::StripeLayout& layout = *decoding.mutable_stripe();
+  layout = BuildStripeLayout(state_.GetClusterState(), stripe, [this](ChunkId member_id) {
+    DiskList disks = ListResponsiveDisks(member_id, ReplicaState::kGood);
+    for (const DiskIndex disk : ListResponsiveDisks(member_id, ReplicaState::kDamaged))
+      disks.push_back(disk);
+    return disks;
+  });
+  if (!CanDecodeMember(layout, grant.chunk_id())) return;
+  for (proto::StripeLayout::Member& member : *layout.mutable_members()) {
+    // The CRC of a short chunk reveals its bytes, which may belong to another team.
+    if (member.chunk().chunk_id() != grant.chunk_id()) member.mutable_chunk()->clear_crc32c();
+    for (const proto::ReplicaLocation& source : member.sources()) {
+      if (decoding.decoder_disk_ids_size() == kMaxDecoderCount ||
+          std::ranges::count(extent.replicas(), source.disk_id(),
+                             &proto::ReplicaLocation::disk_id) > 0) {
+        continue;
+      }
+      decoding.add_decoder_disk_ids(source.disk_id());
+      proto::ReplicaLocation& decoder = *extent.add_replicas();
+      decoder = source;
+      decoder.set_is_suspect(true);
+    }
+  }
+  grant.set_decoding_grant(decoding.SerializeAsString());
 }
 
 int64_t ChunkLocator::GetVerificationTimeMs(FileId file_id) const {

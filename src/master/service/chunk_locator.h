@@ -37,7 +37,11 @@ class ChunkLocator {
   absl::Status CheckCanSignTokens() const;
 
   // Adds the replicas and a read token for the range of the extent, unless it is a hole.
-  void LocateExtent(proto::LocatedExtent& extent, bool include_details) const;
+  // With `stripe`, it also lists decoders as suspect replicas.
+  void LocateExtent(proto::LocatedExtent& extent, bool include_details,
+                    const Stripe* stripe = nullptr) const;
+  // Without `include_details`, the first few extents that need decoders get them.
+  void LocateExtents(proto::QueryResponse& response, bool include_details) const;
 
   // Returns a time since which every replica of the file has been written or scrubbed.
   int64_t GetVerificationTimeMs(FileId file_id) const;
@@ -48,6 +52,10 @@ class ChunkLocator {
   const ServerTable& GetServers() const { return state_.GetClusterState().GetServers(); }
   DiskSpace ComputeFileSpace() const;
   void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
+  // Returns the disks that probably answer and have a replica of the chunk in `state`.
+  DiskList ListResponsiveDisks(ChunkId chunk_id, ReplicaState state) const;
+  void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
+                   proto::ChunkGrant& grant) const;
   const char* DescribeReplica(Replica replica) const;
   bool IsServerSilent(ServerIndex server_index) const;
   std::string SignGrant(proto::ChunkGrant grant) const;

@@ -93,6 +93,7 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
   request.set_has_listed_replicas(std::ranges::all_of(request.chunks(), [&](const auto& chunk) {
     return is_listed(chunk) || IsClusterSpecific(chunk.chunk_id());
   }));
+  if (task_.stripe != nullptr) *request.mutable_stripe() = *task_.stripe;
   request.set_expects_slow_sources(task_.request.expects_slow_sources);
   request.set_may_use_reserve(context_.GetCatalog().GetDisk(*task_.destination).is_full);
   // An update keeps the old file, so it would take the reserve for as long as the chunk is lost.

@@ -72,6 +72,11 @@ void RepairDispatcher::RequestPass() {
   change_.NotifyOne();
 }
 
+Task<> RepairDispatcher::RunCopyTask(RepairTask task) {
+  BeginTask(task);
+  co_await CopyReplicas(std::move(task));
+}
+
 Duration RepairDispatcher::GetRemainingTime() const {
   const Duration running_time =
       std::max<Duration>(latest_nominal_end_time_ - context_.GetTime(), 1s);
@@ -279,6 +284,12 @@ proto::ClusterCommand RepairDispatcher::BuildStartCommand(const RepairTask& task
   start.set_disk_id(context_.GetDiskId(*task.destination));
   start.mutable_chunk_ids()->Add(task.chunk_ids.begin(), task.chunk_ids.end());
   for (const DiskIndex source : task.sources) start.add_source_disk_ids(context_.GetDiskId(source));
+  if (task.stripe != nullptr) {
+    // A later leader reserves the rate on each logged source.
+    for (const proto::StripeLayout::Member& member : task.stripe->members()) {
+      for (const auto& source : member.sources()) start.add_source_disk_ids(source.disk_id());
+    }
+  }
   start.set_bytes_per_second(task.bytes_per_second);
   start.set_timeout_ms(ToMilliseconds(GetTaskTimeout(task)));
   return command;

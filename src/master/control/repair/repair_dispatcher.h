@@ -30,6 +30,9 @@ class RepairDispatcher {
 
   void RequestPass();
 
+  // Runs a copy that the scheduler has not created, and releases its planned rate.
+  Task<> RunCopyTask(RepairTask task);
+
   size_t GetRunningTaskCount() const { return running_task_count_; }
   uint64_t GetRunningByteCount() const { return running_byte_count_; }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "master/control/placement/placement_policy.h"
 #include "master/control/repair/bandwidth_budget.h"
 #include "master/control/repair/repair_queue.h"
+#include "proto/parity.pb.h"
 
 namespace rackfs {
 
@@ -16,6 +18,8 @@ struct RepairTask {
   RepairRequest request;
   // The subset of `request.sources` that the task reads.
   DiskList sources;
+  // If set, the task decodes its chunk. Its bytes and its rate are those of all members together.
+  std::shared_ptr<const proto::StripeLayout> stripe;
   // Absent for RepairPriority::kTrim.
   std::optional<DiskIndex> destination;
   std::vector<ChunkId> chunk_ids;

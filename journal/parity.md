@@ -1,0 +1,36 @@
+# Parity above three copies
+
+## Problem
+
+Three copies in three racks lose a file in 17% of the simulated years of the reference fleet ([durability](durability.md)), because a power cut that destroys 1% of the
+servers often includes a whole copyset. Narrower placement lowers that, but slows repair. A model of the same fleet gave these figures, none of which is measured on this code:
+
+| Option | Loss a year | Rack repair, min | Extra space |
+|---|---|---|---|
+| Scatter width 60 | 16.8% | 224 | |
+| Fixed copyset table of width 10 | 1.9% | 598 | |
+| A fourth copy on a fixed disk | 0.2% | Not modelled | 33% |
+| XOR 32+1 | 0.29% | 67 | 4.8% |
+| **Reed-Solomon 64+2** | 0.05% | 67 | 5.7% |
+
+The last two rows assume a width of 1,000 and few copysets for new chunks, which are not built yet.
+
+## Decisions
+
+The alternatives were rejected by calculation, and not built.
+
+- **The leader drives encoding range by range.** One job for a stripe would read 16 GiB, which takes ten minutes at the 28 MB/s budget of a 1 Gbit/s link. Repair would have
+  to wait for its rate, or cancel it and lose the work. A request of about a second needs no job table, cancellation or resumption. It costs one synced append for each
+  parity member, and a failover still discards the stripe.
+- **A rebuild is a repair task.** Decoding is the last source of a block, so only lost blocks cost 64 reads, and the CRC check, installation and adoption by a new leader
+  are those of any copy. The logged rate is that of all members together. A new leader thus reserves too much on each source, but never too little on the destination.
+- **The decoder has its own rate limiter.** A copy holds a permit for each piece that it waits for. Fetches under the same limiter could wait for those permits forever.
+- **Slices of at most 64 KiB from all members at once.** Reading 4 MiB from one member after another would leave each source idle for 9 s, and it discards its read-ahead after 1 s.
+  Holding all inputs of a slice, 4 MiB, also lets a spare member replace a failed one without repeating the other fetches.
+- **Decoders are listed as replicas.** Clients need no change. A reply holds what was decoded in 250 ms, because 4 MiB would take 9 s and a client's call ends after 5 s.
+- **Tokens omit the other members' CRCs.** They are signed but readable, and the CRC of a chunk of up to four bytes reveals it.
+- **Narrow stripes are encoded at once and merged later.** Almost all remaining risk is in chunks without parity.
+
+## Why it is off
+
+`parity.interval` enables it. [The design](../docs/design/parity.md#limits) lists what is missing. Its cost to the main job has not been measured.

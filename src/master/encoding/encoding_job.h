@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "master/control/leader_term.h"
+#include "master/encoding/stripe_budget.h"
+#include "master/encoding/stripe_planner.h"
+
+namespace rackfs {
+
+// Returns the servers of `disks`, which must be three.
+ServerSet GetServerSet(const DiskCatalog& catalog, const DiskList& disks);
+
+// Returns the healthy disks with a good replica of the chunk, which must exist.
+DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id);
+
+// Repeats RemoveStripe until it is applied or the term has ended. `context` must outlive the call.
+Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id);
+
+// Starts, encodes, distributes, verifies and commits one stripe; see docs/design/parity.md.
+//
+// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` and `rates` must outlive it,
+// and it must outlive its call.
+class EncodingJob {
+ public:
+  EncodingJob(LeaderTerm& term, RateQueue& rates, StripePlanner::Options options)
+      : term_(term), context_(term.GetContext()), rates_(rates), options_(options) {}
+
+  // Call it once. A failed job removes its stripe, unless the term has ended.
+  Task<absl::Status> EncodeStripe(StripePlan plan);
+
+ private:
+  enum class Phase { kEncoding, kVerification };
+  using Checksums = std::vector<uint32_t>;
+
+  absl::StatusOr<DiskList> PlaceParityMember(const std::vector<ServerSet>& member_servers);
+  Task<absl::Status> StartStripe(StripePlan plan);
+  Task<absl::Status> CompleteStripe();
+  // Reads the whole stripe on the server of `disk`, and returns the CRC of each parity member.
+  // Fails unless every data member, whether read or decoded, has its committed CRC.
+  Task<absl::StatusOr<Checksums>> RunPhase(Phase phase, DiskIndex disk);
+  // Chooses new sources. Fails if the stripe has been aborted, or a member has no good replica.
+  absl::StatusOr<proto::StripeLayout> ChooseLayout(Phase phase) const;
+  // Repeats a failed `request`, which must outlive the call, with other sources.
+  Task<absl::StatusOr<Checksums>> ComputeRange(Phase phase, DiskIndex disk,
+                                               proto::ComputeStripeRequest& request);
+  ResourceList ListResources(DiskIndex disk, const proto::ComputeStripeRequest& request);
+  // Seals the encoder's replica of a parity member, and copies it to `disks`.
+  Task<absl::Status> DistributeParity(proto::ChunkSummary parity, DiskList disks);
+  // Sets the rate of `request`, which transfers `byte_count` bytes, and reserves it for the call.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallWithRate(Method<Request, Response> method, DiskIndex disk,
+                                              Request request, ResourceList resources,
+                                              uint64_t byte_count);
+  // The first disk of the first parity member stores all parity until it has been distributed.
+  DiskIndex GetEncoderDisk() const { return parity_disks_.front().front(); }
+
+  LeaderTerm& term_;
+  LeaderContext& context_;
+  RateQueue& rates_;
+  const StripePlanner::Options options_;
+  StripeId stripe_id_ = 0;
+  uint64_t parity_length_ = 0;
+  std::vector<ChunkId> parity_chunk_ids_;
+  std::vector<DiskList> parity_disks_;
+  // As the encoder has reported them.
+  Checksums parity_crc32cs_;
+};
+
+}  // namespace rackfs

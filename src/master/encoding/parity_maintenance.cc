@@ -1,0 +1,38 @@
+#include "master/encoding/parity_maintenance.h"
+
+#include <functional>
+#include <memory>
+
+#include "master/encoding/chunk_rebuilder.h"
+#include "master/encoding/encoding_job.h"
+#include "master/encoding/stripe_encoder.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kTermPollInterval = 1s;
+
+Task<> RunTerm(std::shared_ptr<LeaderTerm> term, Duration encoding_interval) {
+  LeaderContext& context = term->GetContext();
+  const absl::btree_set<StripeId> pending_ids =
+      context.GetState().GetStripes().GetPendingStripeIds();
+  ChunkRebuilder rebuilder(*term);
+  StripeEncoder encoder(*term, std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
+  TaskGroup tasks(context.runtime);
+  tasks.Spawn(rebuilder.RebuildContinuously());
+  for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
+  if (encoding_interval > 0s) co_await encoder.RunPasses(encoding_interval);
+  co_await tasks.Join();
+}
+
+}  // namespace
+
+Task<> MaintainParity(Runtime& runtime, ClusterController& controller, Duration encoding_interval) {
+  while (true) {
+    co_await runtime.Sleep(kTermPollInterval);
+    if (auto term = controller.GetTerm(); term.ok())
+      co_await RunTerm(*std::move(term), encoding_interval);
+  }
+}
+
+}  // namespace rackfs

@@ -1,0 +1,71 @@
+#include "master/encoding/stripe_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rackfs {
+namespace {
+
+// Parity is as long as the longest member, so this bounds its share of the space.
+constexpr uint64_t kMaxLengthRatio = 4;
+constexpr size_t kMaxGroupCount = 128;
+
+bool IsWorthEncoding(const StripePlan& plan) { return plan.is_required || plan.replaced_count > 1; }
+
+}  // namespace
+
+std::optional<StripePlan> StripePlanner::AddPlan(const StripePlan& plan) {
+  auto group =
+      std::ranges::find_if(groups_, [&](const Group& other) { return CanJoinGroup(plan, other); });
+  if (group == groups_.end()) group = groups_.emplace(groups_.end());
+  for (const StripePlan::Member& member : plan.members) {
+    group->plan.members.push_back(member);
+    group->min_length = std::min(group->min_length, member.length);
+    group->max_length = std::max(group->max_length, member.length);
+    group->servers.insert(member.servers.begin(), member.servers.end());
+    group->server_sets.insert(member.servers);
+  }
+  group->plan.replaced_count += plan.replaced_count;
+  group->plan.is_required |= plan.is_required;
+
+  if (group->plan.members.size() < options_.data_position_count) {
+    if (groups_.size() <= kMaxGroupCount) return std::nullopt;
+    group = std::ranges::max_element(groups_, {},
+                                     [](const Group& other) { return other.plan.members.size(); });
+  }
+  StripePlan result = std::move(group->plan);
+  groups_.erase(group);
+  if (!IsWorthEncoding(result)) return std::nullopt;
+  return result;
+}
+
+std::vector<StripePlan> StripePlanner::TakeRemainingPlans() {
+  std::vector<StripePlan> plans;
+  for (Group& group : std::exchange(groups_, {})) {
+    if (IsWorthEncoding(group.plan)) plans.push_back(std::move(group.plan));
+  }
+  return plans;
+}
+
+bool StripePlanner::CanJoinGroup(const StripePlan& plan, const Group& group) const {
+  if (group.plan.members.size() + plan.members.size() > options_.data_position_count) return false;
+  const auto is_used = [&](ServerIndex server) { return group.servers.contains(server); };
+  return std::ranges::all_of(plan.members, [&](const StripePlan::Member& member) {
+    return member.length <= kMaxLengthRatio * group.min_length &&
+           group.max_length <= kMaxLengthRatio * member.length &&
+           !group.server_sets.contains(member.servers) &&
+           !(options_.requires_distinct_servers && std::ranges::any_of(member.servers, is_used));
+  });
+}
+
+bool CanPlaceParity(const StripePlanner::Options& options,
+                    const std::vector<ServerSet>& member_servers, const ServerSet& servers) {
+  if (!options.requires_distinct_servers) {
+    return std::cmp_less(std::ranges::count(member_servers, servers), options.parity_count);
+  }
+  return std::ranges::all_of(member_servers, [&](const ServerSet& others) {
+    return std::ranges::find_first_of(servers, others) == servers.end();
+  });
+}
+
+}  // namespace rackfs
