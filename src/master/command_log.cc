@@ -50,11 +50,17 @@ bool CommandLog::IsRestoreRecent() const {
   return GetCommandTimeMs() - start_unix_ms < ToMilliseconds(trash_lifetime_);
 }
 
+bool CommandLog::NeedsMigration() const {
+  return !GetClusterState().HasFeatureLevel(
+      std::min(kMinServedFeatureLevel, liveness_.GetSettings().initial_feature_level));
+}
+
 RestoreState CommandLog::GetRestoreState() const {
   return ComputeRestoreState({.history_version = GetHistoryVersion(),
                               .is_restore_pending = IsRestorePending(),
                               .is_frozen = !GetClusterState().GetFreezeReason().empty(),
-                              .is_restore_recent = IsRestoreRecent()},
+                              .is_restore_recent = IsRestoreRecent(),
+                              .needs_migration = NeedsMigration()},
                              restore_evidence_);
 }
 

@@ -35,6 +35,9 @@ class CommandLog : public MasterContext {
 
   uint64_t GetHistoryVersion() const override;
   RestoreState GetRestoreState() const override;
+
+  // True below kMinServedFeatureLevel, unless a simulation creates the state of a lower level.
+  bool NeedsMigration() const;
   RestoreEvidence& GetRestoreEvidence() override { return restore_evidence_; }
 
   bool HasClientState() const override;

@@ -28,6 +28,7 @@ RestoreState ComputeRestoreState(const LoggedRestoreStatus& logged,
     return evidence.has_quorum_reported && evidence.has_witness ? RestoreState::kReported
                                                                 : RestoreState::kUnconfirmed;
   }
+  if (logged.needs_migration) return RestoreState::kMigrating;
   return logged.is_restore_recent ? RestoreState::kRestored : RestoreState::kServing;
 }
 
@@ -46,6 +47,11 @@ absl::Status CheckAdmitsCommands(RestoreState state) {
       return MakeOverloadedError("the masters are examining a possible rollback", kRetryDelay);
     case RestoreState::kSuperseded:
       return MakeRefusal("these masters were superseded by a restore");
+    case RestoreState::kMigrating:
+      return MakeRefusal(
+          "the cluster has not reached feature level 3 yet; upgrade and start all masters, and "
+          "upgrade or stop all chunkservers. Without one of the masters, run `rackfs "
+          "raise-feature-level 3`");
     case RestoreState::kFrozen:
     case RestoreState::kRestored:
     case RestoreState::kServing:

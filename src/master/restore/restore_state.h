@@ -5,7 +5,12 @@
 
 #include <absl/status/status.h>
 
+#include "common/feature_level.h"
+
 namespace rackfs {
+
+// The rules of lower levels are used only to replay the logs of earlier releases.
+inline constexpr FeatureLevel kMinServedFeatureLevel = kFeatureLevel3;
 
 // What one master knows about whether its state is the latest one of the cluster.
 //
@@ -25,6 +30,8 @@ enum class RestoreState : uint8_t {
   kFrozen,
   // A chunkserver obeys the masters of a later restore. This master serves no client.
   kSuperseded,
+  // Confirmed, but below kMinServedFeatureLevel, to which the leader raises the cluster.
+  kMigrating,
   // Like kServing, but another backup may still be restored and need replicas that this state does
   // not. Lasts until a new backup has finished, for at most `trash.lifetime`.
   kRestored,
@@ -40,6 +47,7 @@ struct LoggedRestoreStatus {
   bool is_frozen = false;
   // See RestoreState::kRestored.
   bool is_restore_recent = false;
+  bool needs_migration = false;
 };
 
 // The inputs of ComputeRestoreState() that a master observes. They are never stored, because any

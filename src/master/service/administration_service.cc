@@ -2,12 +2,16 @@
 
 #include <functional>
 
+#include <spdlog/spdlog.h>
+
 #include "master/service/audit_log.h"
 #include "metadata/lineage.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
 namespace {
+
+constexpr Duration kMigrationPollInterval = 50ms;
 
 absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
   for (const double rate : {policy.repair_rate(), policy.rebalance_rate(), policy.scrub_rate(),
@@ -22,6 +26,10 @@ absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
 absl::Status CheckBackup(const ClusterState& state, const proto::FinishBackup& backup) {
   return metadata::CheckBackupIsLatest(backup.log_index(),
                                        state.GetBackupHolds().GetProgress().finished_log_index());
+}
+
+bool AllowsMigration(RestoreState state) {
+  return state == RestoreState::kMigrating || state == RestoreState::kFrozen;
 }
 
 absl::Status MakeConcurrentChangeError() {
@@ -42,6 +50,7 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
       level_checker_(runtime, log, liveness),
       group_change_mutex_(runtime, 1),
       refusal_auditor_(runtime) {
+  runtime.Spawn(MigrateCluster(runtime));
   rpc_server.RegisterHandler(kGetClusterStatusMethod,
                              std::bind_front(&AdministrationService::HandleStatusRequest, this));
   rpc_server.RegisterHandler(kDrainMethod,
@@ -138,17 +147,41 @@ Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Me
 
 Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
                                                             TimePoint deadline) {
-  CO_RETURN_IF_ERROR(CheckAllowsChanges());
+  const auto check_state = [&] {
+    const bool is_migration =
+        level == kMinServedFeatureLevel && AllowsMigration(log_.GetRestoreState());
+    return is_migration ? absl::OkStatus() : CheckAllowsChanges();
+  };
+  CO_RETURN_IF_ERROR(check_state());
   // Without the lock, so that the attempts of a request wait for a silent master concurrently.
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
   const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
   if (!lock) co_return MakeConcurrentChangeError();
   CO_RETURN_IF_ERROR(log_.CheckLeadership());
-  CO_RETURN_IF_ERROR(CheckAllowsChanges());
+  CO_RETURN_IF_ERROR(check_state());
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
   proto::ClusterCommand command;
   command.mutable_raise_feature_level()->set_feature_level(level);
   co_return (co_await log_.ProposeCommand(std::move(command))).status();
+}
+
+Task<> AdministrationService::MigrateCluster(Runtime& runtime) {
+  absl::Status logged_status;
+  while (log_.NeedsMigration()) {
+    co_await runtime.Sleep(kMigrationPollInterval);
+    // The state has no history id before the log has been loaded.
+    if (log_.GetClusterState().GetHistoryId() == 0 || !log_.NeedsMigration() ||
+        !log_.GetLog().GetLeadership() || !AllowsMigration(log_.GetRestoreState())) {
+      continue;
+    }
+    absl::Status status = co_await level_checker_.WaitForReplicatedCompactions();
+    if (status.ok()) status = co_await RaiseFeatureLevel(kMinServedFeatureLevel, kNoDeadline);
+    if (status.ok()) {
+      spdlog::info("migrated the cluster: feature_level={}", kMinServedFeatureLevel);
+    } else if (std::exchange(logged_status, status) != status) {
+      spdlog::warn("cannot migrate the cluster yet: {}", status.ToString());
+    }
+  }
 }
 
 Task<absl::Status> AdministrationService::ExecuteOperation(proto::AdministrationRequest request,

@@ -37,6 +37,8 @@ class AdministrationService {
   absl::Status CheckAllowsChanges() const;
   Task<absl::Status> ReplaceMaster(std::string old_name, Member new_member, TimePoint deadline);
   Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, TimePoint deadline);
+  // Raises the state of an earlier release to kMinServedFeatureLevel, also while it is frozen.
+  Task<> MigrateCluster(Runtime& runtime);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
 
   CommandLog& log_;

@@ -44,7 +44,7 @@ struct BlockingServers {
 
 Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
   const FeatureLevel current_level = context_.GetClusterState().GetFeatureLevel();
-  if (level < current_level || level > kMaxFeatureLevel) {
+  if (level < std::max(current_level, kMinServedFeatureLevel) || level > kMaxFeatureLevel) {
     co_return absl::InvalidArgumentError(
         absl::StrFormat("feature level is out of range: level=%d current_level=%d max_level=%d",
                         level, current_level, kMaxFeatureLevel));
@@ -73,13 +73,14 @@ Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
       blocking.silent_names.push_back(server.name);
     }
   }
+  const bool is_migration = level == kMinServedFeatureLevel;
   for (const auto& heartbeat : heartbeats) {
+    if (is_migration && liveness_.FindRecentHeartbeat(heartbeat->name()) == nullptr) continue;
     if (!SupportsFeatureLevel(*heartbeat, level))
       blocking.outdated_names.push_back(heartbeat->name());
   }
-  CO_RETURN_IF_ERROR(blocking.GetStatus(level));
-  if (level < kFeatureLevel3) co_return absl::OkStatus();
-  co_return co_await WaitForReplicatedCompactions();
+  if (is_migration) blocking.silent_names.clear();
+  co_return blocking.GetStatus(level);
 }
 
 Task<absl::Status> FeatureLevelChecker::WaitForReplicatedCompactions() {

@@ -20,16 +20,18 @@ class FeatureLevelChecker {
 
   // Returns FailedPrecondition with the names of the masters and chunkservers that prevent a change
   // to `level`, and InvalidArgument if `level` is below the current one or is unknown.
+  // Silent servers do not prevent kMinServedFeatureLevel, because no change is served without it.
   Task<absl::Status> CheckNewLevel(FeatureLevel level);
+
+  // Level 3 keeps no sources of earlier compactions for a master that has missed them. Returns
+  // FailedPrecondition with the names of the masters that may have.
+  Task<absl::Status> WaitForReplicatedCompactions();
 
   // Returns FailedPrecondition if `member` answers and does not support the current level. The
   // membership change itself reports a master that is not running.
   Task<absl::Status> CheckNewMaster(Member member);
 
  private:
-  // Level 3 keeps no sources of earlier compactions for a master that has missed them.
-  Task<absl::Status> WaitForReplicatedCompactions();
-
   Runtime& runtime_;
   MasterContext& context_;
   const LivenessMonitor& liveness_;

@@ -4,6 +4,7 @@ import fcntl
 import json
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -16,11 +17,12 @@ from test_master_groups import kill_nodes
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_server_quorum import start_nodes_except
 
+requires_migration = pytest.mark.parametrize("stored_cluster", ["0.1.0", "0.2.0"], indirect=True)
+
 
 @pytest.fixture(params=RELEASE_LEVELS)
 def stored_cluster(request, cluster):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz", cluster.directory)
-    cluster.initial_level = RELEASE_LEVELS[request.param]
     # Every copy of an archive has the same addresses.
     with open(Path(tempfile.gettempdir(), f"rackfs-{HOST}.lock"), "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -75,7 +77,7 @@ def test_level_is_raised_once_every_server_is_known(stored_cluster):
     message = stored_cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
     assert "master3, chunkserver3" in message
     stored_cluster.start_nodes()
-    assert stored_cluster.get_report("status")["feature_level"] == stored_cluster.initial_level
+    assert stored_cluster.get_report("status")["feature_level"] == 3
 
     stored_cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 
@@ -85,12 +87,39 @@ def test_level_is_raised_once_every_server_is_known(stored_cluster):
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
+@requires_migration
+def test_migration_needs_no_dead_chunkserver(stored_cluster):
+    start_nodes_except(stored_cluster, stored_cluster.get_nodes(name="chunkserver3"))
+
+    wait_until(lambda: stored_cluster.get_report("status")["feature_level"] == 3)
+
+    stored_cluster.start_nodes()
+    verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
+
+
+@requires_migration
+def test_migration_survives_kills(stored_cluster):
+    for kill_count in range(8):
+        start_nodes_except(stored_cluster, [])
+        time.sleep(0.3 * kill_count)
+        kill_nodes(stored_cluster)
+
+    stored_cluster.start_nodes()
+
+    verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
+    assert stored_cluster.get_report("status")["feature_level"] == 3
+
+
 def test_backup_restores_whole(stored_cluster):
     masters = stored_cluster.get_nodes(role="master")
     empty_data_directories(masters)
 
     stored_cluster.run_command("master-state", "restore", stored_cluster.directory / "backup",
                                "--config", masters[0].config_file)
+    start_nodes_except(stored_cluster, [])
+    wait_until(lambda: stored_cluster.get_report("status")["feature_level"] == 3)
+    wait_until(lambda: stored_cluster.get_report("status")["freeze_reason"])
+    kill_nodes(stored_cluster)
     start_restored_cluster(stored_cluster)
 
     verify_cluster(stored_cluster, "backup.json", ["early"])

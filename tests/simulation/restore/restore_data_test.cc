@@ -149,16 +149,6 @@ class RestoreDataTest : public RestoreTest {
     return follower;
   }
 
-  // Returns a reachable follower whose disk stalled just before a compaction.
-  ServerNode& CompactBesideStalledFollowerAtLevel2() {
-    options_.master.control.initial_feature_level = kFeatureLevel2;
-    StartWithFragmentedLog(50ms);
-    ServerNode& follower = FindFollower();
-    follower.disks.front()->GetConditions().is_stalled = true;
-    CompactLog();
-    return follower;
-  }
-
   std::string log_text_;
 };
 
@@ -378,18 +368,6 @@ TEST_F(RestoreDataTest, CompactionKeepsTheFirstBackupThatARecoveredStateLacks) {
   GetWorld().RunFor(30s);
   RestoreBackup();
   EXPECT_EQ(ReadText("/log"), log_text_);
-}
-
-TEST_F(RestoreDataTest, RaiseToLevel3WaitsForAMasterThatMissedACompaction) {
-  ServerNode& follower = CompactBesideStalledFollowerAtLevel2();
-  const auto raise_level = [](auto& request) {
-    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
-  };
-  EXPECT_THAT(Administer(raise_level).message(), HasSubstr("not every master is up to date"));
-
-  follower.disks.front()->GetConditions().is_stalled = false;
-  GetWorld().RunFor(30s);
-  EXPECT_OK(Administer(raise_level));
 }
 
 TEST_F(RestoreDataTest, ChunksOfAMasterThatWasDownAreFreedOnceItHasCaughtUp) {

@@ -231,7 +231,9 @@ Task<absl::Status> HistoryConfirmer::AcceptRestore(
     }
   }
   const auto check_confirmed = [&] {
-    if (context.AllowsChanges()) return absl::OkStatus();
+    const RestoreState state = context.GetRestoreState();
+    if (AllowsChanges(state) || state == RestoreState::kMigrating)
+      return CheckAdmitsCommands(state);
     return MakeQuorumError(
         "too few chunkservers have stored the new epoch; start the chunkservers, or, if they are "
         "lost, pass --without-quorum");

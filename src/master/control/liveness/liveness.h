@@ -107,6 +107,8 @@ class LivenessMonitor {
   // True once every live server has had the suspect timeout to reach this master.
   bool HasHeardLiveServers() const { return listening_time_ >= settings_.GetSuspectTimeout(); }
 
+  const ControlSettings& GetSettings() const { return settings_; }
+
  private:
   struct PeerView {
     TimePoint request_time = TimePoint::min();
