@@ -31,6 +31,7 @@ current product.
 - [Four masters in four racks, six in three, and three wait](master-group-sizes.md)
 - [`recover` asks the chunkservers about an uncommitted suffix](uncommitted-suffix.md)
 - [One check decides every replica deletion](deletion-check.md)
+- [A server quorum confirms started masters](server-quorum.md)
 - [Log records have a checksum per sector and are written into zeroed space](paxos-log-format.md)
 - [The quorum check of a read](master-read-votes.md)
 - [Batching the requests of masters](master-batching.md)

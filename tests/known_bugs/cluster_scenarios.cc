@@ -82,54 +82,6 @@ TEST_F(RefusedPublicationScenario, RepetitionOutsideAFullTeam) {
   RecordRepetition(*writer, "/other");
 }
 
-TEST_F(ClusterScenario, RollbackWithOneRunningRack) {
-  StartCluster(1);
-  GetWorld().RunFor(1min);
-  const Nodes masters = SelectNodes("master");
-  std::vector<SimulatedDisk::Image> images;
-  for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
-  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/renamed")));
-  GetWorld().RunFor(8s);
-
-  int detecting_rack_count = 0;
-  for (size_t rack = 0; rack < options_.rack_count; ++rack) {
-    CutPower(SelectNodes(""));
-    for (size_t index = 0; index < masters.size(); ++index) {
-      masters[index]->disks.front()->RestoreImage(images[index]);
-    }
-    StartNodes(SelectNodes(absl::StrFormat("chunkserver%d-", rack)));
-    StartNodes(masters);
-    GetWorld().RunFor(10s);
-    if (!FetchStatus().freeze_reason().empty()) ++detecting_rack_count;
-  }
-  RecordProperty("detecting_rack_count", detecting_rack_count);
-}
-
-TEST_F(ClusterScenario, RollbackWithAServerThatMissedItsRemoval) {
-  StartCluster(1);
-  ServerNode* server = SelectNodes().back();
-  ASSERT_OK(Drain(server->GetName()));
-  GetWorld().RunFor(30s);
-  CutPower({server});
-  const Nodes masters = SelectNodes("master");
-  std::vector<SimulatedDisk::Image> images;
-  for (const ServerNode* master : masters) images.push_back(master->disks.front()->SaveImage());
-  ASSERT_OK(Administer(
-      [&](auto& request) { request.mutable_remove_server()->set_name(server->GetName()); }));
-  ASSERT_OK(WriteFile("/acknowledged"));
-  GetWorld().RunFor(5s);
-
-  CutPower(SelectNodes(""));
-  for (size_t index = 0; index < masters.size(); ++index) {
-    masters[index]->disks.front()->RestoreImage(images[index]);
-  }
-  StartNodes({server});
-  StartNodes(masters);
-  GetWorld().RunFor(5s);
-  const bool is_acknowledged = client_.RunTask(client_.core->CreateDirectory("/directory")).ok();
-  RecordProperty("acknowledged_count", is_acknowledged ? 1 : 0);
-}
-
 TEST_F(ClusterScenario, WriteBesideAnUnresponsiveReader) {
   StartCluster(1);
   const ClientNode owner = cluster_->StartClient("owner", 60s, CreateTeam("owner"));

@@ -7,45 +7,22 @@ import os
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, wait_until
 from test_upgrade import get_release_binary
+from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 
 pytestmark = pytest.mark.known_bug
 
 TOPOLOGY = ("--racks=3", "--chunkservers-per-rack=1")
 
 
-def start_nodes_except(cluster, excluded_nodes=()):
-    """Does not require the cluster to become healthy."""
-    config_files = [Path(node.config_file) for node in excluded_nodes]
-    for config_file in config_files:
-        config_file.rename(cluster.directory / config_file.name)
-    try:
-        cluster.try_command("cluster", "up", cluster.directory, "--timeout=1s")
-    finally:
-        for config_file in config_files:
-            (cluster.directory / config_file.name).rename(config_file)
-
-
 def kill_nodes(cluster, **fields):
     cluster.signal_nodes(**fields)
     wait_until(lambda: all(node.pid is None for node in cluster.get_nodes(**fields)))
-
-
-def save_disks(nodes):
-    for node in nodes:
-        shutil.copytree(node.data_directory, f"{node.data_directory}.saved")
-
-
-def roll_back_disks(nodes):
-    for node in nodes:
-        shutil.rmtree(node.data_directory)
-        os.rename(f"{node.data_directory}.saved", node.data_directory)
 
 
 def empty_disks(nodes):
@@ -90,28 +67,6 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
         time.sleep(0.2)
 
 
-def check_content(cluster, path, expected_content):
-    result = cluster.try_command("cat", path, "--timeout=5s")
-    check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_masters_that_a_recovery_superseded_acknowledge_no_change(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    survivor, *superseded_masters = cluster.get_nodes(role="master")
-    stopped_chunkserver, *other_chunkservers = cluster.get_nodes(role="chunkserver")
-    cluster.stop_nodes()
-    save_disks(superseded_masters)
-    recover_from_survivor(cluster, survivor, [stopped_chunkserver])
-    cluster.stop_nodes()
-    roll_back_disks(superseded_masters)
-
-    start_nodes_except(cluster, [survivor, *other_chunkservers])
-
-    result = cluster.try_command("mkdir", "/directory", "--timeout=15s")
-    check_promise(result.returncode != 0, "the superseded group acknowledged a mkdir")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_restore_fails_a_writer_of_an_earlier_release(cluster):
     cluster.start_nodes(*TOPOLOGY)
@@ -135,50 +90,6 @@ def test_restore_fails_a_writer_of_an_earlier_release(cluster):
 
     check_promise(writer.returncode != 0 or cluster.read_file("/file") == b"".join(parts),
                   "write exited with status 0, but /file differs from its input")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    backup_path = cluster.directory / "backup"
-    cluster.run_command(*get_backup_command(cluster))
-    backup_path.rename(cluster.directory / "older")
-    cluster.write_file("/file", b"content")
-    cluster.run_command(*get_backup_command(cluster))
-    backup_path.rename(cluster.directory / "later")
-    (cluster.directory / "older").rename(backup_path)
-    restore_backup(cluster)
-    for node in cluster.get_nodes(role="chunkserver"):
-        kill_nodes(cluster, name=node.name)
-        empty_disks([node])
-        cluster.start_nodes()
-    (cluster.directory / "later").rename(backup_path)
-
-    restore_backup(cluster)
-
-    check_content(cluster, "/file", b"content")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_rollback_is_detected_after_the_old_masters_compacted_their_log(cluster):
-    cluster.start_nodes(*TOPOLOGY, settings={"paxos.snapshot_log_size": "4KiB"})
-    masters, chunkservers = (cluster.get_nodes(role=role) for role in ("master", "chunkserver"))
-    cluster.stop_nodes()
-    save_disks(masters)
-    cluster.start_nodes()
-    cluster.write_file("/acknowledged", b"content")
-    cluster.stop_nodes()
-    roll_back_disks(masters)
-    for _ in range(20):
-        start_nodes_except(cluster, chunkservers)
-        time.sleep(1)
-        kill_nodes(cluster, role="master")
-
-    start_nodes_except(cluster)
-    time.sleep(3)
-
-    check_promise(cluster.get_report("status")["freeze_reason"],
-                  "the cluster has lost /acknowledged, and is not frozen")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

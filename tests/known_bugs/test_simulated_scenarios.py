@@ -91,21 +91,3 @@ def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario)
 def test_audit_at_level_2_reports_a_zeroed_end(measure_scenario):
     damaged_count = measure_scenario("AuditOfAZeroedEndOfAnOldOpenReplica", "damaged_count")
     check_promise(damaged_count == 1, "audit accepts a replica whose last record is zeroed")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_rollback_is_detected_while_any_two_racks_are_down(measure_scenario):
-    rack_count = measure_scenario("RollbackWithOneRunningRack", "detecting_rack_count")
-    check_promise(rack_count >= 3, f"too few racks reveal the rollback: rack_count={rack_count}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_rollback_to_before_the_first_registration_is_detected(measure_scenario):
-    count = measure_scenario("RollbackToBeforeTheFirstRegistration", "acknowledged_count")
-    check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_rollback_is_detected_beside_a_server_that_missed_its_removal(measure_scenario):
-    count = measure_scenario("RollbackWithAServerThatMissedItsRemoval", "acknowledged_count")
-    check_promise(count == 0, "masters that have lost /acknowledged accepted a mkdir")
