@@ -77,6 +77,15 @@ groups:
         annotations:
           summary: Changes are refused. See `rackfs status`.
 
+      - alert: RackfsMastersUnconfirmed
+        expr: |
+          max by (job) ((rackfs_cluster_awaiting_server_quorum == 1)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Clients are refused. Start the chunkservers.
+
       - alert: RackfsNoLeader
         expr: max by (job) (rackfs_paxos_is_leader) == 0
         for: 1m

@@ -112,6 +112,7 @@ proto::BackgroundPolicy FillDefaultRates(const proto::BackgroundPolicy& policy) 
 std::string FormatRepair(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Repair& repair = status.repair();
   if (!status.freeze_reason().empty()) return "stopped while the cluster is frozen";
+  if (status.is_awaiting_server_quorum()) return "stopped until the masters are confirmed";
   if (repair.is_held()) return "restricted to last replicas, because many servers are silent";
   if (FillDefaultRates(status.background_policy()).repair_rate() == 0) {
     return "PAUSED by the background policy; " + FormatSize(repair.remaining_bytes()) +
@@ -218,6 +219,9 @@ std::string FormatFaultyDiskNames(const proto::ClusterStatus& status) {
 }
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
+  if (status.is_awaiting_server_quorum()) {
+    return "DATA IS NOT CHECKED: the masters do not know yet whether their state is the latest.";
+  }
   if (!status.freeze_reason().empty()) {
     return "DATA IS NOT CHECKED: frozen masters do not know what the disks hold. Run `rackfs "
            "fsck`.";
@@ -256,6 +260,11 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
 
 std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) {
   std::vector<std::string> warnings;
+  if (status.is_awaiting_server_quorum()) {
+    warnings.emplace_back(
+        "THE MASTERS ARE WAITING: too few chunkservers have confirmed their state. Start the "
+        "chunkservers, or see `rackfs accept-restore`.");
+  }
   if (!status.freeze_reason().empty()) {
     warnings.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
                                     ". See `rackfs accept-restore`."));
@@ -346,7 +355,8 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
-  const uint32_t rack_count = HasAmbiguousChunkCounts(status) || !status.freeze_reason().empty()
+  const uint32_t rack_count = HasAmbiguousChunkCounts(status) || !status.freeze_reason().empty() ||
+                                      status.is_awaiting_server_quorum()
                                   ? 0
                                   : CountAssuredRacks(status.chunks());
   Json report = {{"safety",

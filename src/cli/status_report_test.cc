@@ -47,6 +47,14 @@ TEST(StatusReportTest, LeaderOfFirstReleaseAssuresOnlyTheChunksThatItClassifies)
   EXPECT_EQ(get_safety().at("is_all_data_readable"), true);
 }
 
+TEST(StatusReportTest, UnconfirmedMastersAssureNothing) {
+  proto::ClusterStatus status;
+  status.set_is_awaiting_server_quorum(true);
+  EXPECT_THAT(FormatSafety(status), HasSubstr("NOT CHECKED"));
+  EXPECT_THAT(ListStatusWarnings(status), testing::Contains(HasSubstr("too few chunkservers")));
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("is_all_data_readable"), false);
+}
+
 TEST(StatusReportTest, FrozenClusterAssuresNothing) {
   proto::ClusterStatus status;
   status.set_freeze_reason("restored");

@@ -158,7 +158,7 @@ uint64_t Compactor::ComputeCopyLimit(const LeaderContext& context) {
     copied_bytes_ = 0;
   }
   const bool holds_sources =
-      log_.MayRestoreOtherBackup() ||
+      log_.GetRestoreState() != RestoreState::kServing ||
       (backup.start_log_index() != 0 &&
        log_.GetCommandTimeMs() - backup.start_unix_ms() < ToMilliseconds(settings_.trash_lifetime));
   if (!holds_sources || IsClusterFull(context.GetCatalog())) return UINT64_MAX;

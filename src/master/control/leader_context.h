@@ -57,7 +57,6 @@ class LeaderContext : public ControlEnvironment {
   const Leadership& GetLeadership() const { return leadership_; }
 
   RestoreState GetRestoreState() const { return master.GetRestoreState(); }
-  bool IsFrozen() const { return !AllowsChanges(); }
   bool AllowsChanges() const { return rackfs::AllowsChanges(GetRestoreState()); }
 
   const ClusterState& GetState() const { return master.GetClusterState(); }

@@ -40,7 +40,6 @@ class MasterContext {
   virtual uint64_t GetHistoryVersion() const = 0;
 
   virtual RestoreState GetRestoreState() const = 0;
-  bool MayRestoreOtherBackup() const { return GetRestoreState() != RestoreState::kServing; }
   // Only HistoryConfirmer and RollbackDetector change it.
   virtual RestoreEvidence& GetRestoreEvidence() = 0;
 

@@ -104,8 +104,10 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
                             catalog.GetDisk(disk).is_unhealthy &&
                             !servers.GetDisk(disk).is_reconciled;
   const bool is_listable = servers.IsDiskAvailable(disk) && !is_abandoned;
-  if (context.IsFrozen()) {
-    add_replica([] { return "the cluster is frozen, so the content of its disks is unknown"; });
+  if (!context.AllowsChanges()) {
+    add_replica([] {
+      return "the cluster is frozen or unconfirmed, so the content of its disks is unknown";
+    });
   } else if (is_listable && !servers.GetDisk(disk).is_reconciled) {
     add_replica([&] {
       return absl::StrFormat("the replicas on %s:%s have not been listed yet",
@@ -139,7 +141,7 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
             "replica; start it, or purge the files that `rackfs fsck` reports as lost",
             servers.GetServerOfDisk(disk).name, servers.GetDisk(disk).path);
       });
-    } else if (context.master.MayRestoreOtherBackup()) {
+    } else if (context.GetRestoreState() == RestoreState::kRestored) {
       add_replica([&] {
         return absl::StrFormat(
             "%s:%s is unavailable, and a backup from before the restore may need its replicas; "

@@ -260,6 +260,8 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             status.repair().is_held() ? 1 : 0);
   set_gauge("frozen", "1 while a rollback of the masters blocks changes",
             status.freeze_reason().empty() ? 0 : 1);
+  set_gauge("awaiting_server_quorum", "1 while too few chunkservers have confirmed the masters",
+            status.is_awaiting_server_quorum() ? 1 : 0);
   set_gauge("scrub_age_seconds", "Age of the oldest unverified replica",
             status.scrub().oldest_unverified_age_seconds());
   set_gauge("scrub_period_seconds", "The value of scrub.period", status.scrub().period_seconds());
