@@ -37,7 +37,7 @@ def test_timeout_of_a_replacement_names_the_new_master(deployed_cluster):
     address = deployed_cluster.racks["rack4"][0] + ":7000"
     error = deployed_cluster.get_error("replace-master", "master1", "master4", "--address", address,
                                        "--rack=rack4", "--timeout=3s")
-    assert "requires that master4" in error
+    assert "requires that a majority and master4" in error
     assert "`rackfs stat`" not in error
 
 

@@ -109,14 +109,18 @@ TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterThePublicationOfAnUpload) {
     return client_.RunTask(client_.core->GetFileInfo("/data/file")).value().file_id;
   };
   const uint64_t old_file_id = get_file_id();
-  const auto writer = client_.core->CreateFile({.path = "/data/file", .overwrite = true});
+  auto writer = client_.core->CreateFile({.path = "/data/file", .overwrite = true});
   ASSERT_OK(client_.RunTask(writer->Write(content_)));
   ASSERT_OK(client_.RunTask(writer->Flush()));
   // The followers must confirm the query that precedes the publication, but store no entry.
   survivor_ = cluster_->FindLeader();
   const Nodes followers = SelectOtherMasters();
   for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = true;
-  StartTask(client_.process->GetRuntime(), writer->Close({}));
+  // The task never finishes, so it must own the writer.
+  const auto close_writer = [](decltype(writer) owned_writer) -> Task<absl::Status> {
+    co_return (co_await owned_writer->Close({})).status();
+  };
+  StartTask(client_.process->GetRuntime(), close_writer(std::move(writer)));
   GetWorld().RunFor(100ms);
   StopFollowers();
   for (const ServerNode* node : followers) node->disks.front()->GetConditions().is_stalled = false;
