@@ -83,7 +83,7 @@ TEST_P(OlderLevelTest, PublicationRequiresAPathThatHasStayedAbsent) {
   EXPECT_OK(client_.RunTask(client_.core->WriteFile(later_target, {})));
 }
 
-// Level 1 has no relative paths, and therefore no version of a directory.
+// The log checks the version of a directory from level 3 on.
 class DirectoryVersionTest : public OlderLevelTest {
  protected:
   std::optional<uint64_t> FetchVersion() {
@@ -143,7 +143,7 @@ TEST_P(DirectoryVersionTest, RemovalKeepsADirectoryWhoseUpdateIsPending) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, DirectoryVersionTest,
-                         ::testing::Values(kFeatureLevel2, kFeatureLevel3));
+                         ::testing::Values(kFeatureLevel3, kFeatureLevel4));
 
 TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
   const ClientNode writer = cluster_->StartClient("writer");

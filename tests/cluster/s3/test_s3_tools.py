@@ -18,7 +18,7 @@ pytestmark = pytest.mark.programs
 
 # Debian's packages, whatever else is on the PATH.
 SYSTEM_PATH = "/usr/bin:/bin"
-SDK_DIRECTORY = Path(__file__).parent / "s3_sdk"
+SDK_DIRECTORY = Path(__file__).parents[1] / "s3_sdk"
 
 
 class TriggerProxy(socketserver.ThreadingTCPServer):
