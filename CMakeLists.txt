@@ -40,7 +40,7 @@ enable_testing()
 foreach(directory
     proto src/common src/erasure src/runtime src/rpc src/protocol src/paxos src/metadata/cluster src/metadata
     src/chunkserver src/master/control src/master
-    src/client src/http src/monitoring src/s3 src/fuse src/cli
+    src/client src/mirror src/http src/monitoring src/s3 src/fuse src/cli
     tests/cluster tests/simulation tests/known_bugs tests/audit
     bench/main_job bench/peers bench/scale bench/spinning_disk)
   add_subdirectory(${directory})

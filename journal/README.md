@@ -98,6 +98,8 @@ current product.
 - [Small operations through the blocking API](client-small-operations.md)
 - [Parallel transfers of one file with bounded memory](client-parallel-transfers.md)
 - [put and get](local-transfers.md)
+- [Repeated tree copies, holes and digests](tree-updates.md)
+- [What a mirror needs from the masters](mirroring.md)
 - [Superseded writers](superseded-writers.md)
 
 ## Gateways

@@ -5,6 +5,8 @@
 #include <optional>
 #include <stop_token>
 
+#include "rackfs/digest.h"
+
 namespace rackfs {
 
 struct TransferProgress {
@@ -24,6 +26,9 @@ struct TransferOptions {
   // same call continues. If the source has changed by then, that call discards the partial result
   // and fails with ErrorReason::kFileChanged.
   uint64_t min_resumable_bytes = uint64_t{256} << 20;
+  // The upload of a new file stores this digest with it; see FindContentDigest(). A large or sparse
+  // source is then read twice.
+  std::optional<DigestAlgorithm> digest_algorithm;
 };
 
 struct DownloadOptions {

@@ -12,8 +12,11 @@ resumption compares the stored part with it.
 **Test.** `test_resumed_upload_detects_another_image`, on squashfs and ext4.
 
 **Cost and limits.** Sources on NFS, ZFS and overlays, such as a container's root, are now read twice. The time was not measured. Two images of a
-trusted type are still confused if their change times were set to the same nonzero nanosecond.
+trusted type were still confused if their change times were set to the same nonzero nanosecond.
 
 **Failed attempt** for that case. Only the content tells such files apart, so every resumption compared the stored part with the source. That detected the other image, but
 resuming the second half of 768 MiB read over 1,190 MiB of the source, and downloaded the first half. That is more than a new upload reads, and `test_interrupted_transfers_resume` failed.
-Any comparison must read the whole source. `test_resumed_upload_detects_an_image_with_equal_times` is the expected failure.
+Any comparison must read the whole source.
+
+**Fix** for that case. The staging file records the boot id and the unique mount id of its source. A resumption from another mount removes that record, and compares
+the stored part. The same test covers it with `ext4_with_nanoseconds`.

@@ -54,10 +54,16 @@ absl::Status AddHint(const absl::Status& status, std::string_view corrective_act
   return result;
 }
 
+absl::Status SuggestOverwrite(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) ? AddHint(status, "--overwrite replaces it") : status;
+}
+
 absl::Status MarkPartiallyApplied(const absl::Status& status, std::string_view effect) {
   if (IsRetryable(status)) return absl::UnknownError(JoinClauses(status, effect));
   return AddHint(status, effect);
 }
+
+void PrintStatusMessage(const absl::Status& status) { PrintError(std::string(status.message())); }
 
 int ReportStatus(const absl::Status& status) {
   if (status.ok()) return 0;

@@ -1,5 +1,5 @@
 rackfs_add_module(client
-  SUBDIRECTORIES masters read transfer write
+  SUBDIRECTORIES masters read transfer tree write
   DEPENDS rackfs_linux_runtime rackfs_protocol
   TEST_DEPENDS rackfs_simulation
   TEST_SHARD_COUNT 4)

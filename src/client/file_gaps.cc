@@ -96,6 +96,28 @@ void AppendRange(FileRange range, std::vector<FileRange>& ranges) {
   }
 }
 
+std::vector<FileRange> SubtractRanges(const std::vector<FileRange>& ranges,
+                                      const std::vector<FileRange>& holes) {
+  const auto get_end = [](const FileRange& range) { return range.offset + range.length; };
+  std::vector<FileRange> parts;
+  for (const FileRange& range : ranges) {
+    uint64_t offset = range.offset;
+    for (auto hole = std::ranges::upper_bound(holes, offset, {}, get_end);
+         hole != holes.end() && hole->offset < get_end(range); ++hole) {
+      if (offset < hole->offset) parts.push_back({offset, hole->offset - offset});
+      offset = get_end(*hole);
+    }
+    if (offset < get_end(range)) parts.push_back({offset, get_end(range) - offset});
+  }
+  return parts;
+}
+
+uint64_t SumRangeLengths(const std::vector<FileRange>& ranges) {
+  uint64_t byte_count = 0;
+  for (const FileRange& range : ranges) byte_count += range.length;
+  return byte_count;
+}
+
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id) {
   return FindGapsInRange(context, FileReference::FromId(file_id), {}, /*needs_holes=*/true);
 }

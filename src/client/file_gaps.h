@@ -35,6 +35,11 @@ bool IsExtentLost(const proto::LocatedExtent& extent);
 // Merges `range` into the last of `ranges` if they are adjacent.
 void AppendRange(FileRange range, std::vector<FileRange>& ranges);
 
+// Returns the parts of `ranges` outside `holes`, which are disjoint and sorted.
+std::vector<FileRange> SubtractRanges(const std::vector<FileRange>& ranges,
+                                      const std::vector<FileRange>& holes);
+uint64_t SumRangeLengths(const std::vector<FileRange>& ranges);
+
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id);
 
 // Returns the gaps, but not all holes, of those `sources` that have a lost range. Ignores the ones

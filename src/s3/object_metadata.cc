@@ -11,6 +11,7 @@
 
 #include "common/constants.h"
 #include "common/status.h"
+#include "rackfs/digest.h"
 #include "s3/errors.h"
 
 namespace rackfs::s3 {
@@ -96,7 +97,17 @@ std::optional<ContentDigest> FindPublishedDigest(const FileInfo& file) {
 ContentDigest GetDigest(const FileInfo& file) {
   if (file.is_directory) return {.etag = ComputeHexDigest(Algorithm::kMd5, "")};
   if (std::optional<ContentDigest> digest = FindPublishedDigest(file)) return *std::move(digest);
-  return {.etag = MakeOpaqueEtag(absl::StrFormat("%d %d", file.file_id, file.version))};
+  const std::optional<std::string> md5 = FindContentDigest(file, DigestAlgorithm::kMd5);
+  // Unlike the id, the version is the same in every snapshot of the file.
+  ContentDigest digest = {
+      .etag = md5 ? *md5
+                  : MakeOpaqueEtag(absl::StrFormat("version=%d size=%d", file.version, file.size))};
+  if (const auto sha256 = FindContentDigest(file, DigestAlgorithm::kSha256)) {
+    digest.checksum = {Algorithm::kSha256, absl::Base64Escape(absl::HexStringToBytes(*sha256))};
+  } else if (const auto sha1 = FindContentDigest(file, DigestAlgorithm::kSha1)) {
+    digest.checksum = {Algorithm::kSha1, absl::Base64Escape(absl::HexStringToBytes(*sha1))};
+  }
+  return digest;
 }
 
 int64_t GetLastModifiedUnixNs(const FileInfo& file) {

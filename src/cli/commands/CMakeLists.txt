@@ -1,1 +1,1 @@
-rackfs_add_module(cli_commands DEPENDS rackfs_fuse rackfs_s3 rackfs_cli_local_cluster rackfs_cli_topology)
+rackfs_add_module(cli_commands DEPENDS rackfs_fuse rackfs_mirror rackfs_s3 rackfs_cli_local_cluster rackfs_cli_topology)

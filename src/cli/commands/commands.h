@@ -18,8 +18,10 @@ void AddNamespaceCommands(Command& root);
 void AddTrashCommands(Command& root);
 // uploads list, abort
 void AddUploadCommands(Command& root);
-// checksum, locate
+// diff, checksum, locate
 void AddInspectionCommands(Command& root);
+void AddDiffCommand(Command& root);
+void AddChecksumCommand(Command& root);
 void AddFsckCommand(Command& root);
 void AddAuditCommand(Command& root);
 void AddStatusCommand(Command& root);

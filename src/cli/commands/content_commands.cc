@@ -6,7 +6,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/tree_transfer.h"
+#include "cli/exit_status.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "client/transfer/local_file.h"

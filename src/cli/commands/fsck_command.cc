@@ -6,8 +6,9 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/file_traversal.h"
 #include "cli/commands/replica_report.h"
-#include "cli/parallel_jobs.h"
+#include "cli/exit_status.h"
 #include "client/administration.h"
+#include "client/tree/parallel_jobs.h"
 #include "common/mutex.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -167,7 +168,7 @@ absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
 absl::Status CheckPath(Client& client, const std::string& path, CheckOptions options,
                        bool is_json) {
   FsckReport report(is_json);
-  ParallelJobs jobs(kJobCount);
+  ParallelJobs jobs(kJobCount, PrintStatusMessage);
   const auto add_check = [&](const FileName& name, uint64_t file_id) {
     return jobs.AddJob(
         [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });

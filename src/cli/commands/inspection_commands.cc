@@ -2,32 +2,11 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
-#include "cli/commands/file_comparison.h"
 #include "cli/commands/replica_report.h"
 #include "common/status.h"
 
 namespace rackfs {
 namespace {
-
-void AddChecksumCommand(Command& root) {
-  Command& command =
-      root.AddCommand("checksum", "Show the CRC32C of a file without transferring it");
-  const auto& path = command.AddArgument("PATH", "File");
-  const auto& local = command.AddArgument(
-      "LOCAL", "Read the file, and fail unless this local file has the same bytes", "");
-  const auto& is_json = command.AddJsonFlag();
-  SetClientAction(command, [&](Client& client) -> absl::Status {
-    ASSIGN_OR_RETURN(const FileChecksum checksum, client.ComputeChecksum(path).Get());
-    const std::string crc32c = FormatCrc32c(checksum.crc32c);
-    if (is_json) {
-      PrintJson({{"path", path}, {"size", checksum.file.size}, {"crc32c", crc32c}});
-    } else {
-      PrintLine(absl::StrFormat("%s  %s", crc32c, path));
-    }
-    if (local.empty()) return absl::OkStatus();
-    return CompareWithLocalFile(client, FileReference::FromId(checksum.file.file_id), local);
-  });
-}
 
 Json ConvertExtentToJson(const ExtentInfo& extent) {
   Json replicas = Json::array();
@@ -69,6 +48,7 @@ void AddLocateCommand(Command& root) {
 }  // namespace
 
 void AddInspectionCommands(Command& root) {
+  AddDiffCommand(root);
   AddChecksumCommand(root);
   AddLocateCommand(root);
 }

@@ -6,7 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/date_argument.h"
 #include "cli/commands/remote_path.h"
-#include "cli/commands/tree_transfer.h"
+#include "cli/exit_status.h"
 #include "cli/output.h"
 #include "common/status.h"
 

@@ -26,11 +26,6 @@ absl::Status VisitSubdirectory(Client& client, const std::string& root,
 
 }  // namespace
 
-std::string AppendPathComponent(const std::string& directory, const std::string& name) {
-  const bool needs_slash = !directory.empty() && !name.empty() && !directory.ends_with('/');
-  return directory + (needs_slash ? "/" : "") + name;
-}
-
 std::string GetBaseName(const std::string& path) {
   const std::string trimmed_path = path.substr(0, path.find_last_not_of('/') + 1);
   const std::string name = trimmed_path.substr(trimmed_path.rfind('/') + 1);

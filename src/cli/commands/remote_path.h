@@ -5,12 +5,10 @@
 
 #include <absl/status/statusor.h>
 
+#include "client/tree/tree_path.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
-
-// Returns `directory`/`name`, or `directory` if `name` is empty.
-std::string AppendPathComponent(const std::string& directory, const std::string& name);
 
 // Returns the last component of a local or remote path. It is empty for "/", "." and "..", whose
 // content is copied instead of the directory itself.

@@ -7,13 +7,15 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/remote_path.h"
-#include "cli/commands/tree_transfer.h"
+#include "cli/commands/tree_copy.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "client/content_digest.h"
 #include "client/posix_attributes.h"
 #include "client/transfer/local_file.h"
+#include "client/tree/dropped_properties.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -21,39 +23,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kDefaultJobCount = 8;
-constexpr uint64_t kMaxJobCount = 64;
-
-// The options that put and get share.
-struct CopyFlags {
-  explicit CopyFlags(Command& command)
-      : parent_command(command),
-        is_recursive(command.AddFlag("-r,--recursive", "Copy a directory tree")),
-        overwrite(command.AddFlag("--overwrite", "Replace existing files")),
-        job_count(command.AddCountOption("-j,--jobs", "Large files to copy at once (default 8)")) {}
-
-  TreeTransfer MakeTreeTransfer(const std::string& local, const std::string& remote) const {
-    return {
-        .local_directory = local,
-        .remote_directory = remote,
-        .overwrite = overwrite,
-        .job_count = std::clamp<uint64_t>(job_count.value_or(kDefaultJobCount), 1, kMaxJobCount),
-        .given_options = parent_command.FormatGivenOptions()};
-  }
-
-  const Command& parent_command;
-  const bool& is_recursive;
-  const bool& overwrite;
-  const std::optional<uint64_t>& job_count;
-};
-
 absl::Status MakeRecursionError(const std::string& path) {
   return absl::FailedPreconditionError(path + " is a directory; -r copies directory trees");
 }
 
-absl::Status UploadSingleFile(Client& client, const std::string& local, PublishOptions target) {
+absl::Status UploadSingleFile(Client& client, const std::string& local, PublishOptions target,
+                              std::optional<DigestAlgorithm> digest_algorithm) {
   ProgressBar progress_bar;
   TransferOptions options = progress_bar.MakeTransferOptions();
+  options.digest_algorithm = digest_algorithm;
   if (local == "-") return client.UploadFile(STDIN_FILENO, target, options).Get().status();
   const bool is_regular = fs::is_regular_file(local);
   const bool is_resumable = is_regular && fs::file_size(local) >= options.min_resumable_bytes;
@@ -62,6 +40,7 @@ absl::Status UploadSingleFile(Client& client, const std::string& local, PublishO
     SetModeAttribute(static_cast<mode_t>(fs::status(local).permissions()), target.attributes);
   }
   absl::Status status = client.UploadFile(local, target, options).Get().status();
+  if (status.ok() && is_regular) WarnAboutDroppedProperties(FindDroppedProperties(local));
   if (!is_resumable || !(IsRetryable(status) || absl::IsCancelled(status))) return status;
   return AddHint(status, absl::StrFormat("the same command resumes a partial upload, and `rackfs "
                                          "uploads abort %s` frees its space",
@@ -69,7 +48,7 @@ absl::Status UploadSingleFile(Client& client, const std::string& local, PublishO
 }
 
 absl::Status RunPut(Client& client, const std::string& local, const std::string& path,
-                    const CopyFlags& flags, bool create_parents, bool dereference) {
+                    const CopyFlags& flags, const TreeTransferOptions& options) {
   if (local != "-" && access(local.c_str(), R_OK) != 0) {
     return MakeLocalError("cannot read local file", local);
   }
@@ -80,12 +59,12 @@ absl::Status RunPut(Client& client, const std::string& local, const std::string&
   }
   if (local != "-" && fs::is_directory(local)) {
     if (!flags.is_recursive) return MakeRecursionError(local);
-    TreeTransfer transfer = flags.MakeTreeTransfer(local, destination);
-    transfer.create_parents = create_parents;
-    transfer.dereference = dereference;
-    status = UploadTree(client, transfer);
+    status =
+        RunTreeCopy(client, UploadTree, local, destination, options, flags.FormatCommand("put"));
   } else {
-    status = UploadSingleFile(client, local, {destination, flags.overwrite, create_parents});
+    RETURN_IF_ERROR(flags.CheckSingleFileOptions(local));
+    status = UploadSingleFile(client, local, {destination, flags.overwrite, options.create_parents},
+                              options.digest_algorithm);
   }
   if (absl::IsNotFound(status)) return AddHint(status, "--parents creates missing directories");
   return SuggestOverwrite(status);
@@ -115,6 +94,7 @@ absl::Status DownloadSingleFile(Client& client, const std::string& path, const s
 absl::Status RunGet(Client& client, const std::string& source, const std::string& local,
                     const CopyFlags& flags) {
   if (local == "-" || local == "/dev/stdout") {
+    RETURN_IF_ERROR(flags.CheckSingleFileOptions(local));
     return DownloadToDescriptor(client, source, STDOUT_FILENO);
   }
   const std::string path = source.substr(0, source.size() - (source.ends_with("/.") ? 1 : 0));
@@ -122,9 +102,13 @@ absl::Status RunGet(Client& client, const std::string& source, const std::string
                                       ? AppendPathComponent(local, GetBaseName(source))
                                       : local;
   ASSIGN_OR_RETURN(const FileInfo file, client.GetFileInfo(path).Get());
-  if (!file.is_directory) return DownloadSingleFile(client, path, destination, flags.overwrite);
+  if (!file.is_directory) {
+    RETURN_IF_ERROR(flags.CheckSingleFileOptions(path));
+    return DownloadSingleFile(client, path, destination, flags.overwrite);
+  }
   if (!flags.is_recursive) return MakeRecursionError(path);
-  return DownloadTree(client, flags.MakeTreeTransfer(destination, path), file);
+  return RunTreeCopy(client, DownloadTree, path, destination, flags.MakeTreeOptions(),
+                     flags.FormatCommand("get"));
 }
 
 void AddPutCommand(Command& root) {
@@ -135,9 +119,18 @@ void AddPutCommand(Command& root) {
   const auto& create_parents = command.AddFlag("-p,--parents", "Create missing directories");
   const auto& dereference =
       command.AddFlag("-L,--dereference", "With -r, store the files that symbolic links name");
-  SetTransferAction(command, [&, flags](Client& client, uint64_t /*max_bytes_per_second*/) {
-    return RunPut(client, local, path, flags, create_parents, dereference);
-  });
+  const auto& digest_name = command.AddOption(
+      "--digest", "NAME", "Store the md5, sha1, sha256 or sha512 digest of each file");
+  SetTransferAction(command,
+                    [&, flags](Client& client, uint64_t /*max_bytes_per_second*/) -> absl::Status {
+                      TreeTransferOptions options = flags.MakeTreeOptions();
+                      options.create_parents = create_parents;
+                      options.dereference = dereference;
+                      if (digest_name) {
+                        ASSIGN_OR_RETURN(options.digest_algorithm, ParseDigestName(*digest_name));
+                      }
+                      return RunPut(client, local, path, flags, options);
+                    });
 }
 
 void AddGetCommand(Command& root) {

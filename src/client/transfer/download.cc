@@ -66,8 +66,8 @@ class Download {
   // Leaves the complete content in the partial file, which has `partial_size` bytes now.
   Task<absl::Status> FillPartialFile(uint64_t partial_size, bool is_resumable) {
     CO_ASSIGN_OR_RETURN(const bool is_resuming, PreparePartialFile(partial_size, is_resumable));
-    CO_RETURN_IF_ERROR(state_.RecordProgress(0));
-    const std::vector<FileRange> ranges = {{0, file_.size}};
+    CO_ASSIGN_OR_RETURN(const std::vector<FileRange> ranges, co_await FindDataRanges());
+    CO_RETURN_IF_ERROR(state_.RecordProgress(file_.size - SumRangeLengths(ranges)));
     const auto download_segment = [&](FileRange segment) {
       return DownloadSegment(segment, is_resuming);
     };
@@ -93,6 +93,17 @@ class Download {
     if (partial_size > 0) RETURN_IF_ERROR(output_.SetSize(0));
     if (is_resumable) RETURN_IF_ERROR(output_.WriteBytes(file_.size, trailer));
     return false;
+  }
+
+  // The partial file is never written in the holes between these ranges. A small file is already
+  // being fetched as a whole.
+  Task<absl::StatusOr<std::vector<FileRange>>> FindDataRanges() {
+    std::vector<FileRange> ranges = {{0, file_.size}};
+    if (file_.size <= context_.tuning.head_bytes) co_return ranges;
+    CO_ASSIGN_OR_RETURN(const FileGaps gaps, co_await executor_.StartOperation(
+                                                 executor_.GetCore().FindFileGaps(file_.file_id)));
+    CO_RETURN_IF_ERROR(CheckVersion(gaps.file));
+    co_return SubtractRanges(ranges, gaps.holes);
   }
 
   Task<absl::Status> DownloadSegment(FileRange segment, bool is_resuming) {

@@ -187,10 +187,13 @@ absl::Status ReplaceLocalFile(const std::string& path, std::string_view content,
 }
 
 absl::Status CreateLocalDirectories(const std::filesystem::path& path) {
-  if (path.empty() || std::filesystem::is_directory(path)) return absl::OkStatus();
+  std::error_code error;
+  if (path.empty() || std::filesystem::is_directory(path, error)) return absl::OkStatus();
   RETURN_IF_ERROR(CreateLocalDirectories(path.parent_path()));
-  std::filesystem::create_directory(path);
-  return SyncParentDirectory(path);
+  std::filesystem::create_directory(path, error);
+  if (!error) return SyncParentDirectory(path);
+  errno = error.value();
+  return MakeLocalError("cannot create local directory", path.native());
 }
 
 }  // namespace rackfs

@@ -1,7 +1,6 @@
 #include "client/transfer/local_rename.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -17,18 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An empty `path` selects the file of `descriptor`.
-std::optional<LocalFileIdentity> FindIdentityAt(int descriptor, const fs::path& path) {
-  struct statx attributes = {};
-  if (statx(descriptor, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, STATX_INO | STATX_BTIME,
-            &attributes) != 0) {
-    return std::nullopt;
-  }
-  if ((attributes.stx_mask & STATX_BTIME) == 0) attributes.stx_btime = {};
-  return LocalFileIdentity(attributes.stx_ino, attributes.stx_btime.tv_sec,
-                           attributes.stx_btime.tv_nsec);
-}
-
 // In this order of the names, inotify's last event for `destination` is IN_MOVED_TO.
 bool ExchangeFiles(const fs::path& source, const fs::path& destination) {
   return renameat2(AT_FDCWD, destination.c_str(), AT_FDCWD, source.c_str(), RENAME_EXCHANGE) == 0;
@@ -39,12 +26,12 @@ std::optional<LocalFileIdentity> ExchangeAfterCheck(
     const fs::path& source, const fs::path& destination,
     const std::optional<LocalFileIdentity>& expected) {
   const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(destination, O_PATH | O_NOFOLLOW);
-  if (!expected || !descriptor.ok() || FindIdentityAt(descriptor->GetValue(), "") != expected ||
+  if (!expected || !descriptor.ok() || FindFileIdentity(*descriptor) != expected ||
       !ExchangeFiles(source, destination)) {
     return std::nullopt;
   }
   // A rename on overlayfs copies a file of a lower layer, which changes its creation time.
-  return FindIdentityAt(descriptor->GetValue(), "").value_or(*expected);
+  return FindFileIdentity(*descriptor).value_or(*expected);
 }
 
 absl::Status MakeReplacedError(const fs::path& destination) {
@@ -53,10 +40,6 @@ absl::Status MakeReplacedError(const fs::path& destination) {
 }
 
 }  // namespace
-
-std::optional<LocalFileIdentity> FindFileIdentity(const fs::path& path) {
-  return FindIdentityAt(AT_FDCWD, path);
-}
 
 absl::Status RenameLocalFile(const fs::path& source, const fs::path& destination, bool overwrite) {
   if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(),

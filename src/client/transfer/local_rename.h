@@ -1,21 +1,15 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <tuple>
 
 #include <absl/status/status.h>
+
+#include "client/transfer/local_file_version.h"
 
 // Renames on the local file system that replace no unexpected file.
 
 namespace rackfs {
-
-// The inode number and, because that is reused, the creation time.
-using LocalFileIdentity = std::tuple<uint64_t, int64_t, uint32_t>;
-
-// Does not follow a symbolic link.
-std::optional<LocalFileIdentity> FindFileIdentity(const std::filesystem::path& path);
 
 // Without `overwrite`, returns AlreadyExists if `destination` exists.
 absl::Status RenameLocalFile(const std::filesystem::path& source,

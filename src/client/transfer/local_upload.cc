@@ -1,31 +1,21 @@
 // Client::UploadFile().
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <ctime>
 #include <filesystem>
-#include <thread>
 
 #include "client/transfer/blocking_executor.h"
 #include "client/transfer/local_file.h"
+#include "client/transfer/local_file_version.h"
 #include "client/transfer/path_transfers.h"
 #include "client/transfer/upload.h"
 
 namespace rackfs {
 namespace {
-
-// Unlike the modification time, the change time cannot be set.
-std::string FormatFingerprint(const struct stat& attributes) {
-  return absl::StrFormat("size=%d inode=%d modified=%d changed=%d", attributes.st_size,
-                         attributes.st_ino, ToUnixTimeNs(attributes.st_mtim),
-                         ToUnixTimeNs(attributes.st_ctim));
-}
 
 std::string GetSourceIdentity(const std::string& local_path) {
   std::array<char, HOST_NAME_MAX + 1> host_name = {};
@@ -35,52 +25,28 @@ std::string GetSourceIdentity(const std::string& local_path) {
          std::filesystem::weakly_canonical(local_path, ignored_error).string();
 }
 
-// A change within the same tick of the file system's clock would leave `change_time` as it is.
-void WaitForNextTimestamp(const timespec& change_time) {
-  timespec now = {};
-  timespec resolution = {};
-  clock_gettime(CLOCK_REALTIME_COARSE, &now);
-  clock_getres(CLOCK_REALTIME_COARSE, &resolution);
-  // Some file systems store only seconds, and FAT only even ones.
-  const Duration tick = change_time.tv_nsec == 0 ? 2s : Duration(resolution.tv_nsec);
-  const Duration age(ToUnixTimeNs(now) - ToUnixTimeNs(change_time));
-  if (age > -tick && age < tick) std::this_thread::sleep_for(tick - age);
-}
+// Each range between two holes costs a commit and an extent, so short holes are stored as zeros.
+constexpr uint64_t kMinHoleBytes = 1 * kMiB;
+constexpr size_t kMaxHoleCount = size_t{1} << 18;
 
-// A write() updates the times only when it begins. It holds the lock of the inode until it ends,
-// and a search for data takes that lock on the file systems whose reads do not.
-void WaitForPendingWrite(const LocalFile& file) {
-  const off_t position = lseek(file.GetDescriptor(), 0, SEEK_CUR);
-  if (lseek(file.GetDescriptor(), position, SEEK_DATA) > position) {
-    lseek(file.GetDescriptor(), position, SEEK_SET);
-  }
-}
-
-// True if the file system stores a change time that cannot be set, and a write-back cleans its
-// pages. The first is false of FAT and squashfs, the second of tmpfs, and either can be false of
-// FUSE and of an overlay.
-bool HasReliableChangeTime(uint32_t file_system_type) {
-  return file_system_type == EXT4_SUPER_MAGIC || file_system_type == XFS_SUPER_MAGIC ||
-         file_system_type == BTRFS_SUPER_MAGIC;
-}
-
-// Makes every later change of the regular `file` update its times, or returns false. A store
-// through a shared mapping updates them only if the page is clean.
-bool EnableChangeDetection(const LocalFile& file, const struct stat& attributes) {
+// Returns the holes in the `size` bytes from the position of `file`, relative to that position.
+std::vector<FileRange> FindHoles(const LocalFile& file, uint64_t size) {
   const int descriptor = file.GetDescriptor();
-  struct statfs file_system = {};
-  if (fstatfs(descriptor, &file_system) != 0) return false;
-  const auto type = static_cast<uint32_t>(file_system.f_type);
-  WaitForNextTimestamp(attributes.st_ctim);
-  WaitForPendingWrite(file);
-  constexpr int kWriteBackFlags =
-      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-  // An overlay passes only a full sync on to the file that has the pages.
-  const int sync_result = type == OVERLAYFS_SUPER_MAGIC
-                              ? fdatasync(descriptor)
-                              : sync_file_range(descriptor, 0, 0, kWriteBackFlags);
-  // Tools that build images set the change time in whole seconds, so two images can share it.
-  return sync_result == 0 && HasReliableChangeTime(type) && attributes.st_ctim.tv_nsec != 0;
+  const off_t position = lseek(descriptor, 0, SEEK_CUR);
+  const off_t end = position + static_cast<off_t>(size);
+  std::vector<FileRange> holes;
+  for (off_t offset = position; offset < end && holes.size() < kMaxHoleCount;) {
+    const off_t hole_start = lseek(descriptor, offset, SEEK_HOLE);
+    if (hole_start < offset || hole_start >= end) break;
+    offset = std::min(lseek(descriptor, hole_start, SEEK_DATA), end);
+    if (offset < 0 && errno == ENXIO) offset = end;
+    if (offset <= hole_start) break;
+    const FileRange hole = {static_cast<uint64_t>(hole_start - position),
+                            static_cast<uint64_t>(offset - hole_start)};
+    if (hole.length >= kMinHoleBytes) holes.push_back(hole);
+  }
+  lseek(descriptor, position, SEEK_SET);
+  return holes;
 }
 
 // What a descriptor supplies from its current position on.
@@ -90,11 +56,16 @@ class DescriptorSource final : public UploadSource {
   DescriptorSource(const LocalFile& file, const struct stat& attributes)
       : file_(file),
         start_offset_(std::max<off_t>(0, lseek(file.GetDescriptor(), 0, SEEK_CUR))),
-        description_{file.GetName(), GetRemainingSize(attributes), FormatFingerprint(attributes)} {
+        description_{file.GetName(), GetRemainingSize(attributes),
+                     LocalFileVersion::FromAttributes(attributes).FormatFingerprint()} {
     if (!description_.size) {
       file.EnlargePipeBuffer();
     } else if (*description_.size > 0) {
-      description_.needs_verification = !EnableChangeDetection(file, attributes);
+      description_.needs_verification =
+          !EnableChangeDetection(file, LocalFileVersion::FromAttributes(attributes));
+      if (attributes.st_blocks * S_BLKSIZE < attributes.st_size) {
+        description_.holes = FindHoles(file, *description_.size);
+      }
     }
   }
 
@@ -108,8 +79,10 @@ class DescriptorSource final : public UploadSource {
 
   absl::StatusOr<std::string> GetFingerprint() const override {
     ASSIGN_OR_RETURN(const struct stat attributes, file_.GetAttributes());
-    return FormatFingerprint(attributes);
+    return LocalFileVersion::FromAttributes(attributes).FormatFingerprint();
   }
+
+  std::string GetFingerprintScope() const override { return GetMountIdentity(file_); }
 
   Task<absl::StatusOr<Buffer>> ReadBytes(uint64_t offset, uint64_t length) override {
     if (!description_.size) co_return file_.ReadBytes(length, std::nullopt);
@@ -150,12 +123,6 @@ absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
 
 }  // namespace
 
-bool EnableChangeDetection(const std::string& local_path, const struct stat& attributes) {
-  const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(local_path, O_RDONLY);
-  return descriptor.ok() &&
-         EnableChangeDetection(LocalFile(descriptor->GetValue(), local_path), attributes);
-}
-
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
                                         const PublishOptions& target,
                                         const TransferOptions& options) {
@@ -190,6 +157,9 @@ Future<absl::StatusOr<FileInfo>> Client::UploadFile(int descriptor, FileWriter w
   return loop_->StartTransfer(
       std::move(options),
       [=](Client& /*client*/, const TransferOptions& options) -> absl::StatusOr<FileInfo> {
+        if (options.digest_algorithm) {
+          return absl::InvalidArgumentError("digest_algorithm requires an upload with a target");
+        }
         const LocalFile file = LocalFile::FromDescriptor(descriptor, options.stop_token);
         ASSIGN_OR_RETURN(const struct stat attributes, file.GetAttributes());
         DescriptorSource source(file, attributes);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <string>
 #include <string_view>
 
@@ -16,10 +14,6 @@ namespace rackfs {
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
                                         const PublishOptions& target,
                                         const TransferOptions& options);
-
-// Makes every later change of the regular file `local_path` update the change time in `attributes`,
-// as an upload does, or returns false.
-bool EnableChangeDetection(const std::string& local_path, const struct stat& attributes);
 
 // With `options.overwrite`, replaces no other file than `replaced_file`.
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,

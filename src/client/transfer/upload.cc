@@ -9,6 +9,7 @@
 #include <absl/strings/escaping.h>
 #include <openssl/sha.h>
 
+#include "client/content_digest.h"
 #include "client/write/file_stream_writer.h"
 #include "client/write/small_file_writer.h"
 #include "common/coverage_probe.h"
@@ -21,6 +22,9 @@ namespace {
 // is the version of the protocol: clients of different versions must not share a staging file.
 constexpr const char* kStagingKeyPrefix = "rackfs-upload-2/";
 constexpr const char* kFingerprintAttribute = "source-fingerprint";
+// The UploadSource::GetFingerprintScope() of all uploads that have written to the staging file.
+// Absent if they differ.
+constexpr const char* kScopeAttribute = "source-scope";
 
 // Each pass after the first replaces the ranges that were lost during the previous one.
 constexpr int kMaxPassCount = 3;
@@ -45,6 +49,11 @@ bool AllowsResumption(const absl::Status& error) {
   const ErrorReason reason = GetReason(error);
   return reason != ErrorReason::kFileChanged && reason != ErrorReason::kQuotaExceeded &&
          reason != ErrorReason::kNoSpace;
+}
+
+bool HasAttribute(const FileInfo& file, const std::string& key, const std::string& value) {
+  const auto attribute = file.attributes.find(key);
+  return attribute != file.attributes.end() && attribute->second == value;
 }
 
 Task<absl::Status> FailWriter(std::shared_ptr<StreamWriter> writer, absl::Status error) {
@@ -72,13 +81,16 @@ struct UploadedRange {
 class Upload {
  public:
   Upload(const TransferContext& context, UploadSource& source)
-      : context_(context), source_(source) {}
+      : context_(context), source_(source) {
+    if (context.options.digest_algorithm) digest_.emplace(*context.options.digest_algorithm);
+  }
 
   Task<absl::StatusOr<FileInfo>> WriteInOneCall(PublishOptions target) {
     CO_ASSIGN_OR_RETURN(Buffer data, co_await ReadForUpload(0, size_));
     CO_RETURN_IF_ERROR(state_.RecordProgress(size_));
     if (needs_verification_) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
+    target.attributes = AddDigestAttribute(std::move(target.attributes));
     co_return co_await executor_.StartOperation(
         core_.WriteFile(std::move(target), std::move(data), context_.options.stop_token));
   }
@@ -86,7 +98,7 @@ class Upload {
   Task<absl::StatusOr<FileInfo>> WriteSequentially(std::shared_ptr<StreamWriter> writer) {
     CO_RETURN_IF_ERROR(state_.RecordProgress(0));
     absl::StatusOr<FileInfo> file =
-        co_await WriteRange({0, size_}, std::move(writer), needs_verification_);
+        co_await WriteRange({0, size_}, std::move(writer), /*is_whole_file=*/true);
     if (file.ok()) co_return file;
     co_return DescribeInputState(file.status());
   }
@@ -98,12 +110,18 @@ class Upload {
 
   // `staging_key` is empty unless the upload is resumable.
   Task<absl::StatusOr<FileInfo>> WriteInSegments(PublishOptions target, std::string staging_key) {
-    const Attributes attributes = {{kFingerprintAttribute, description_.fingerprint}};
+    // Only the verification reads the segments in order.
+    if (digest_) needs_verification_ = true;
+    const std::string scope = source_.GetFingerprintScope();
+    const Attributes attributes = {{kFingerprintAttribute, description_.fingerprint},
+                                   {kScopeAttribute, scope}};
     const absl::StatusOr<FileInfo> staging_file = co_await executor_.StartOperation(
         core_.CreateStagingFile({target, staging_key, attributes}));
     if (!staging_file.ok()) co_return DescribeUnpublishedError(staging_file.status());
     absl::StatusOr<FileInfo> result;
-    if (staging_file->attributes == attributes) {
+    if (HasAttribute(*staging_file, kFingerprintAttribute, description_.fingerprint)) {
+      has_other_scope_ = !HasAttribute(*staging_file, kScopeAttribute, scope);
+      needs_verification_ |= has_other_scope_;
       result = co_await FillAndPublish(staging_file->file_id, std::move(target));
     } else {
       RACKFS_COVERAGE_PROBE("upload.source_changed_before_resumption");
@@ -132,6 +150,7 @@ class Upload {
       if (absl::IsCancelled(checksum.status())) co_return checksum.status();
       if (!checksum.ok()) co_return MakeInterruptedUploadError(checksum.status());
       CO_RETURN_IF_ERROR(co_await VerifySourceContent(*checksum));
+      target.attributes = AddDigestAttribute(std::move(target.attributes));
     }
     // Every byte of that version, whichever upload has staged it, was read before this check.
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
@@ -152,15 +171,24 @@ class Upload {
 
   // Returns a version of the staging file in which no range is missing.
   Task<absl::StatusOr<uint64_t>> FillStagingFile(FileId file_id) {
+    const FileReference file = FileReference::FromId(file_id);
+    if (has_other_scope_) {
+      const FileUpdate update = {.removed_attribute_keys = {kScopeAttribute}};
+      CO_RETURN_IF_ERROR(
+          (co_await executor_.StartOperation(core_.UpdateFile(file, update))).status());
+    }
+    if (!description_.holes.empty()) {
+      CO_RETURN_IF_ERROR((co_await executor_.StartOperation(core_.Truncate(file, size_))).status());
+    }
     for (int pass_count = 0;; ++pass_count) {
       CO_ASSIGN_OR_RETURN(FileGaps gaps,
                           co_await executor_.StartOperation(core_.FindFileGaps(file_id)));
       std::vector<FileRange> ranges = std::move(gaps.holes);
       ranges.insert(ranges.end(), gaps.lost_ranges.begin(), gaps.lost_ranges.end());
       if (gaps.file.size < size_) ranges.push_back({gaps.file.size, size_ - gaps.file.size});
+      ranges = SubtractRanges(ranges, description_.holes);
       if (pass_count == 0) {
-        uint64_t present_bytes = size_;
-        for (const FileRange& range : ranges) present_bytes -= range.length;
+        const uint64_t present_bytes = size_ - SumRangeLengths(ranges);
         if (present_bytes > 0) RACKFS_COVERAGE_PROBE("upload.resumed");
         CO_RETURN_IF_ERROR(state_.RecordProgress(present_bytes, /*is_resumed=*/true));
       }
@@ -177,12 +205,12 @@ class Upload {
   Task<absl::Status> WriteSegment(FileId file_id, FileRange segment) {
     const auto writer =
         executor_.BindToRuntime(core_.OpenWriterAt(FileReference::FromId(file_id), segment.offset));
-    co_return (co_await WriteRange(segment, writer, /*verifies_source=*/false)).status();
+    co_return (co_await WriteRange(segment, writer, /*is_whole_file=*/false)).status();
   }
 
   Task<absl::StatusOr<FileInfo>> WriteRange(FileRange range, std::shared_ptr<StreamWriter> writer,
-                                            bool verifies_source) {
-    absl::StatusOr<FileInfo> file = co_await CopyRange(range, writer, verifies_source);
+                                            bool is_whole_file) {
+    absl::StatusOr<FileInfo> file = co_await CopyRange(range, writer, is_whole_file);
     // A stop request ends only the wait for a call of the writer, which would still publish.
     if (!file.ok()) co_await executor_.RunCleanup(FailWriter(std::move(writer), file.status()));
     co_return file;
@@ -190,7 +218,7 @@ class Upload {
 
   // Reads each buffer while the writer takes the previous one, and closes the writer.
   Task<absl::StatusOr<FileInfo>> CopyRange(FileRange range, std::shared_ptr<StreamWriter> writer,
-                                           bool verifies_source) {
+                                           bool is_whole_file) {
     std::optional<Task<absl::Status>> pending_write;
     for (uint64_t offset = 0; offset < range.length;) {
       const uint64_t length = std::min(context_.tuning.buffer_bytes, range.length - offset);
@@ -201,10 +229,11 @@ class Upload {
       if (data.size() < length) break;
       offset += length;
     }
-    if (verifies_source) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
+    if (is_whole_file && needs_verification_) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());
+    Attributes attributes = is_whole_file ? AddDigestAttribute({}) : Attributes();
     // Also returns the error of the last write.
-    co_return co_await executor_.StartOperation(writer->Close({}), writer);
+    co_return co_await executor_.StartOperation(writer->Close(std::move(attributes)), writer);
   }
 
   // Returns fewer than `length` bytes only at the end of a source of unknown size.
@@ -222,8 +251,18 @@ class Upload {
       const UploadedRange uploaded = {{offset, length}, absl::HashOf(data.GetView())};
       const MutexLock lock(mutex_);
       uploaded_ranges_.push_back(uploaded);
+    } else if (digest_) {
+      digest_->AddBytes(data.GetView());
     }
     co_return data;
+  }
+
+  // Call once, after the last pass over the source.
+  Attributes AddDigestAttribute(Attributes attributes) {
+    if (!digest_) return attributes;
+    Attributes result = digest_->FinishAttribute();
+    result.merge(attributes);
+    return result;
   }
 
   std::vector<UploadedRange> TakeUploadedRanges() {
@@ -240,6 +279,11 @@ class Upload {
     ranges.push_back({{size_, 0}, absl::HashOf(std::string_view())});
     uint64_t offset = 0;
     uint32_t crc32c = 0;
+    const auto add_verified_bytes = [&](std::string_view bytes) {
+      crc32c = ExtendCrc32c(crc32c, bytes);
+      if (digest_) digest_->AddBytes(bytes);
+      offset += bytes.size();
+    };
     for (const auto& [range, hash] : ranges) {
       while (offset < range.offset) {
         const uint64_t length = std::min(context_.tuning.comparison_bytes, range.offset - offset);
@@ -249,16 +293,12 @@ class Upload {
         if (!resumed.ok()) co_return MakeInterruptedUploadError(resumed.status());
         CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(offset, length));
         if (data.GetView() != resumed->GetView()) co_return difference;
-        crc32c = ExtendCrc32c(crc32c, data.GetView());
-        offset += length;
+        add_verified_bytes(data.GetView());
       }
       CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(range.offset, range.length));
       if (absl::HashOf(data.GetView()) != hash) co_return difference;
       // A range that was lost and uploaded again overlaps others.
-      const std::string_view rest =
-          data.GetView().substr(std::min(offset - range.offset, range.length));
-      crc32c = ExtendCrc32c(crc32c, rest);
-      offset += rest.size();
+      add_verified_bytes(data.GetView().substr(std::min(offset - range.offset, range.length)));
       CO_RETURN_IF_ERROR(state_.RecordProgress(0));
     }
     co_return !staged || staged->crc32c == crc32c ? absl::OkStatus() : difference;
@@ -283,7 +323,11 @@ class Upload {
   ClientCore& core_ = executor_.GetCore();
   const UploadSource::Description description_ = source_.GetDescription();
   const uint64_t size_ = description_.size.value_or(kToEndOfFile);
-  const bool needs_verification_ = description_.needs_verification;
+  // The next two change only before the workers start.
+  bool needs_verification_ = description_.needs_verification;
+  bool has_other_scope_ = false;
+  // Receives the bytes of the verification if there is one, and otherwise those of the upload.
+  std::optional<DigestBuilder> digest_;
   TransferState state_{context_, description_.size};
   Mutex mutex_;
   // Empty unless the source needs verification.
@@ -305,8 +349,11 @@ Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSo
       co_return co_await upload.WriteInSegments(target,
                                                 GetStagingKey(source_identity, target.path));
     }
-    if (*size <= kMaxSmallFileBytes) co_return co_await upload.WriteInOneCall(std::move(target));
-    if (*size >= context.tuning.min_parallel_bytes) {
+    const bool is_sparse = !source.GetDescription().holes.empty();
+    if (!is_sparse && *size <= kMaxSmallFileBytes) {
+      co_return co_await upload.WriteInOneCall(std::move(target));
+    }
+    if (is_sparse || *size >= context.tuning.min_parallel_bytes) {
       RACKFS_COVERAGE_PROBE("upload.parallel_without_key");
       co_return co_await upload.WriteInSegments(std::move(target), /*staging_key=*/"");
     }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "client/transfer/transfer_state.h"
 
@@ -22,6 +23,8 @@ class UploadSource {
     std::string fingerprint;
     // Set if the content can change without the fingerprint. The upload then reads it twice.
     bool needs_verification = false;
+    // Disjoint and sorted ranges that read as zeros. A new file gets holes there.
+    std::vector<FileRange> holes;
   };
 
   virtual ~UploadSource() = default;
@@ -30,6 +33,9 @@ class UploadSource {
 
   // Changes whenever the content does, and never returns to an earlier value.
   virtual absl::StatusOr<std::string> GetFingerprint() const = 0;
+
+  // Fingerprints identify the content only among sources for which this is equal.
+  virtual std::string GetFingerprintScope() const { return ""; }
 
   // Returns fewer than `length` bytes only at the end of the source.
   virtual Task<absl::StatusOr<Buffer>> ReadBytes(uint64_t offset, uint64_t length) = 0;

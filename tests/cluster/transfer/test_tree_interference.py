@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -191,3 +192,26 @@ def test_upload_detects_a_write_during_a_comparison(shared_cluster, directory, t
         file.write(b"b")
 
     assert process.returncode == 1
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("jobs", ["-j1", "-j8"])
+def test_tree_download_replaces_hard_links_on_overlayfs(shared_cluster, directory, tmp_path, jobs):
+    store_tree(shared_cluster, directory, b"a")
+    lower, upper, work, merged = (tmp_path / name for name in ("lower", "upper", "work", "merged"))
+    for path in lower, upper, work, merged:
+        path.mkdir()
+    (lower / NAMES[0]).write_bytes(b"original")
+    for name in NAMES[1:]:
+        os.link(lower / NAMES[0], lower / name)
+    options = f"lowerdir={lower},upperdir={upper},workdir={work},index=on"
+    if subprocess.run(["mount", "-t", "overlay", "overlay", "-o", options, merged]).returncode != 0:
+        pytest.skip("cannot mount overlayfs with index=on")
+    try:
+        result = shared_cluster.try_command("get", "-r", jobs, "--overwrite",
+                                            f"{directory}/inner/.", merged)
+        contents = {path.name: path.read_bytes()[:1] for path in merged.iterdir()}
+    finally:
+        subprocess.run(["umount", merged], check=True)
+    assert result.returncode == 0, result.stderr
+    assert contents == dict.fromkeys(NAMES, b"a")

@@ -135,7 +135,7 @@ def resume_upload_from_another_image(shared_cluster, directory, tmp_path, image_
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("image_type", ["squashfs", "ext4"])
+@pytest.mark.parametrize("image_type", ["squashfs", "ext4", "ext4_with_nanoseconds"])
 def test_resumed_upload_detects_another_image(shared_cluster, directory, tmp_path, image_type):
     result = resume_upload_from_another_image(shared_cluster, directory, tmp_path, image_type)
     assert result.returncode == 1 and b"changed during the upload" in result.stderr

@@ -1,4 +1,4 @@
-#include "cli/parallel_jobs.h"
+#include "client/tree/parallel_jobs.h"
 
 #include <atomic>
 

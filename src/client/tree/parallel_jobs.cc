@@ -1,10 +1,9 @@
-#include "cli/parallel_jobs.h"
+#include "client/tree/parallel_jobs.h"
 
 #include <system_error>
 
 #include <absl/strings/str_format.h>
 
-#include "cli/output.h"
 #include "rackfs/errors.h"
 
 namespace rackfs {
@@ -21,7 +20,8 @@ absl::Status RunJob(const std::function<absl::Status()>& job) {
 
 }  // namespace
 
-ParallelJobs::ParallelJobs(size_t thread_count) {
+ParallelJobs::ParallelJobs(size_t thread_count, ErrorReporter report_error)
+    : report_error_(std::move(report_error)) {
   try {
     while (threads_.size() < thread_count) threads_.emplace_back([this] { RunJobs(); });
   } catch (const std::system_error& error) {
@@ -87,7 +87,7 @@ void ParallelJobs::RecordResult(const absl::Status& status) {
     job_departure_.notify_one();
   } else if (!status.ok()) {
     ++failure_count_;
-    PrintError(std::string(status.message()));
+    if (report_error_) report_error_(status);
   }
 }
 

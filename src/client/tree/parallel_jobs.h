@@ -15,13 +15,16 @@
 namespace rackfs {
 
 // Runs the per-file jobs of a recursive command on a fixed number of threads. The error of one file
-// is printed and does not stop the others. An error that would affect all of them (an interruption,
-// an unavailable cluster or a failure to start the threads) does.
+// is reported and does not stop the others. An error that would affect all of them (an
+// interruption, an unavailable cluster or a failure to start the threads) does.
 //
 // Thread ownership: one thread calls the methods. Lifetime: the destructor waits for the jobs.
 class ParallelJobs {
  public:
-  explicit ParallelJobs(size_t thread_count);
+  // Receives the error of a job, one call at a time. May be empty.
+  using ErrorReporter = std::function<void(const absl::Status&)>;
+
+  explicit ParallelJobs(size_t thread_count, ErrorReporter report_error = {});
   ~ParallelJobs();
 
   // Waits for queue space and adds `job`. Returns the stopping error instead, if there is one.
@@ -37,6 +40,7 @@ class ParallelJobs {
   void RunJobs();
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  const ErrorReporter report_error_;
   Mutex mutex_;
   std::condition_variable job_arrival_;
   std::condition_variable job_departure_;

@@ -1,4 +1,4 @@
-#include "cli/commands/file_comparison.h"
+#include "client/tree/file_comparison.h"
 
 #include <algorithm>
 

@@ -1,0 +1,127 @@
+#include "cli/commands/tree_copy.h"
+
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include "cli/exit_status.h"
+#include "cli/interruption.h"
+#include "cli/output.h"
+#include "cli/progress_bar.h"
+#include "client/tree/tree_path.h"
+
+namespace rackfs {
+namespace {
+
+const char* GetActionName(TreeAction action) {
+  switch (action) {
+    case TreeAction::kCreate:
+      return "create";
+    case TreeAction::kReplace:
+      return "replace";
+    case TreeAction::kCompare:
+      return "compare";
+    case TreeAction::kSetMode:
+      return "chmod";
+    case TreeAction::kDelete:
+      return "delete";
+    case TreeAction::kKeepNewer:
+      return "keep";
+    case TreeAction::kRefuse:
+      return "refuse";
+  }
+}
+
+void PrintAction(TreeAction action, const std::string& path) {
+  PrintLine(absl::StrFormat("%-7s %s", GetActionName(action), EscapeControlCharacters(path)));
+}
+
+}  // namespace
+
+const std::vector<std::string>& AddExcludeOption(Command& command) {
+  return command.AddRepeatedOption(
+      "--exclude", "PATTERN",
+      "Ignore the entries of both trees that match, such as '*.tmp' or /cache");
+}
+
+CopyFlags::CopyFlags(Command& command)
+    : parent_command(command),
+      is_recursive(command.AddFlag("-r,--recursive", "Copy a directory tree")),
+      overwrite(command.AddFlag("--overwrite", "Replace existing files")),
+      update(command.AddFlag("-u,--update",
+                             "With -r, skip files of equal size and time, and replace older ones")),
+      delete_extraneous(
+          command.AddFlag("--delete", "With -r, delete what only the destination has")),
+      excluded_patterns(AddExcludeOption(command)),
+      is_dry_run(command.AddFlag("-n,--dry-run", "With -r, print the actions and change nothing")),
+      job_count(command.AddCountOption("-j,--jobs", "Large files to copy at once (default 8)")) {}
+
+TreeTransferOptions CopyFlags::MakeTreeOptions() const {
+  TreeTransferOptions options = {.overwrite = overwrite,
+                                 .update = update,
+                                 .delete_extraneous = delete_extraneous,
+                                 .excluded_patterns = excluded_patterns,
+                                 .is_dry_run = is_dry_run};
+  options.job_count = job_count.value_or(options.job_count);
+  return options;
+}
+
+absl::Status CopyFlags::CheckSingleFileOptions(const std::string& path) const {
+  if (!update && !delete_extraneous && excluded_patterns.empty() && !is_dry_run)
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      path +
+      " is not a directory; --update, --delete, --exclude and --dry-run apply only to trees");
+}
+
+std::string CopyFlags::FormatCommand(const std::string& name) const {
+  return name + parent_command.FormatGivenOptions();
+}
+
+absl::Status RunTreeCopy(Client& client, decltype(UploadTree) copy_tree, const std::string& source,
+                         const std::string& destination, TreeTransferOptions options,
+                         const std::string& command) {
+  std::unique_ptr<ProgressBar> progress_bar;
+  options.stop_token = InterceptTerminationSignals();
+  options.report_action = PrintAction;
+  options.report_total_bytes = [&](uint64_t total_bytes) {
+    progress_bar = std::make_unique<ProgressBar>(total_bytes);
+  };
+  options.make_file_options = [&] { return progress_bar->MakeTransferOptions(); };
+  options.report_error = [&](const absl::Status& error) {
+    const bool is_restorable = copy_tree == UploadTree && absl::IsDataLoss(error);
+    PrintStatusMessage(is_restorable ? AddHint(error, "`rackfs put --overwrite` restores it")
+                                     : SuggestOverwrite(error));
+  };
+  const TreeTransferResult result = copy_tree(client, source, destination, options);
+  progress_bar.reset();
+
+  WarnAboutDroppedProperties(result.dropped);
+  if (result.kept_newer_count > 0 && !options.is_dry_run) {
+    PrintError(
+        absl::StrFormat("warning: kept %s with a later time at the destination; --update "
+                        "--overwrite replaces such files",
+                        FormatCount(result.kept_newer_count, "file")));
+  }
+  if (!result.has_started) return result.status;
+  return MarkPartiallyApplied(
+      result.status, absl::StrFormat("the copy is incomplete; continue it with `rackfs %s %s %s`",
+                                     command, QuoteShellWord(AppendPathComponent(source, ".")),
+                                     QuoteShellWord(destination)));
+}
+
+void WarnAboutDroppedProperties(const DroppedProperties& dropped) {
+  std::vector<std::string> clauses;
+  const auto add_clause = [&](const char* property, uint64_t count) {
+    if (count > 0)
+      clauses.push_back(absl::StrFormat("the %s of %s", property, FormatCount(count, "path")));
+  };
+  add_clause("hard links", dropped.hard_link_count);
+  add_clause("extended attributes", dropped.extended_attribute_count);
+  add_clause("ACLs", dropped.acl_count);
+  if (clauses.empty()) return;
+  PrintError(
+      absl::StrFormat("warning: not stored: %s; an archive from `tar --xattrs --acls` keeps them",
+                      absl::StrJoin(clauses, ", ")));
+}
+
+}  // namespace rackfs

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+namespace rackfs {
+
+// The patterns of TreeTransferOptions::excluded_patterns.
+//
+// Thread ownership: immutable.
+class ExclusionFilter {
+ public:
+  // Returns InvalidArgument for a pattern that can match no path, or that contains "**". Such a
+  // pattern would not protect from deletion what its author expects.
+  static absl::StatusOr<ExclusionFilter> ParsePatterns(const std::vector<std::string>& patterns);
+
+  // `path` is relative to the root of the tree. Its ancestors are not checked.
+  bool IsExcluded(const std::string& path, bool is_directory) const;
+
+ private:
+  struct Pattern {
+    std::string glob;
+    size_t component_count = 0;
+    bool is_anchored = false;
+    bool requires_directory = false;
+  };
+
+  std::vector<Pattern> patterns_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,173 @@
+// DownloadTree().
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "client/posix_attributes.h"
+#include "client/transfer/path_transfers.h"
+#include "client/tree/plan_executor.h"
+#include "common/status.h"
+
+namespace rackfs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Makes a local file or directory durable, with the mode and the time that are set.
+absl::Status SyncLocalEntry(const std::string& path, std::optional<mode_t> mode = std::nullopt,
+                            std::optional<int64_t> time_unix_ns = std::nullopt) {
+  ASSIGN_OR_RETURN(const FileDescriptor entry, OpenLocalFile(path, O_RDONLY));
+  const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT},
+                                         FromUnixTimeNs(time_unix_ns.value_or(0))};
+  if ((time_unix_ns && futimens(entry.GetValue(), times.data()) != 0 &&
+       !IsAttributeRefusal(errno)) ||
+      (mode && fchmod(entry.GetValue(), *mode) != 0 && !IsAttributeRefusal(errno))) {
+    return MakeLocalError("cannot set the mode and time of", path);
+  }
+  return fsync(entry.GetValue()) == 0 ? absl::OkStatus() : MakeLocalError("cannot sync", path);
+}
+
+// Returns an error unless `path` names the entry of `original`, and for a file has its size and
+// modification time. The change time is ignored, because each removal of a hard link advances it.
+absl::Status CheckOriginalEntry(const std::string& path, const LocalFileVersion& original) {
+  ASSIGN_OR_RETURN(const LocalFileStatus current,
+                   GetLocalFileStatus(path, /*follows_symlink=*/false));
+  const bool is_modified =
+      current.version.size != original.size ||
+      current.version.modification_time_unix_ns != original.modification_time_unix_ns;
+  if (current.version.IsSameFile(original) && (S_ISDIR(current.mode) || !is_modified))
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("another process has changed or replaced %s during the download", path));
+}
+
+class TreeDownload final : public PlanExecutor {
+ public:
+  using PlanExecutor::PlanExecutor;
+
+ private:
+  // The early deletions need write access to the existing directories.
+  absl::Status PrepareDestination(const TransferPlan& plan) override {
+    RETURN_IF_ERROR(CreateDirectory(plan.copies.front()));
+    for (const PlannedCopy& copy : plan.copies) {
+      if (copy.IsDirectory() && copy.original && copy.action != TreeAction::kRefuse) {
+        RETURN_IF_ERROR(SetTemporaryMode(copy));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StartCopy(const PlannedCopy& copy, ParallelJobs& jobs) override {
+    if (copy.IsDirectory()) return CreateDirectory(copy);
+    if (IsPartialFileName(fs::path(copy.path).filename().native())) {
+      deferred_copies_.push_back(&copy);
+      return absl::OkStatus();
+    }
+    return AddCopyJob(jobs, copy, [this, &copy] { return DownloadFile(copy); });
+  }
+
+  absl::Status FinishCopies(const TransferPlan& plan) override {
+    // The name of a partial file is longer than that of its own download.
+    std::ranges::sort(deferred_copies_, {},
+                      [](const PlannedCopy* copy) { return copy->path.size(); });
+    for (const PlannedCopy* copy : deferred_copies_) {
+      RETURN_IF_ERROR(AddEntryName(DownloadFile(*copy), copy->path));
+    }
+    return VisitDirectories(plan, [this](const PlannedDirectory& directory) {
+      // The listing of a directory that was being removed is no reason for deletions.
+      return CheckStoredDirectoryId(directory.path, directory.source.file.file_id,
+                                    /*allows_absence=*/!GetOptions().delete_extraneous);
+    });
+  }
+
+  absl::Status DeleteEntry(const PlannedDeletion& deletion) override {
+    const std::string path = GetLocalPath(deletion.path);
+    absl::Status status = CheckOriginalEntry(path, deletion.original.local_version);
+    if (status.ok() &&
+        unlinkat(AT_FDCWD, path.c_str(), deletion.is_directory ? AT_REMOVEDIR : 0) != 0) {
+      status = MakeLocalError("cannot delete", path);
+    }
+    return absl::IsNotFound(status) ? absl::OkStatus() : status;
+  }
+
+  absl::Status FinishDirectories(const TransferPlan& plan, bool is_complete) override {
+    absl::Status status;
+    for (const auto& [path, source] : plan.directories) {
+      status.Update(is_complete ? SyncLocalEntry(GetLocalPath(path), FindModeAttribute(source.file),
+                                                 source.file.modification_time_unix_ns)
+                                : SyncLocalEntry(GetLocalPath(path)));
+    }
+    return status;
+  }
+
+  absl::Status CreateDirectory(const PlannedCopy& copy) const {
+    // A link that has appeared since the listing can lead out of the tree.
+    if (!copy.path.empty() && FindLocalSymlinkTarget(copy.path))
+      return MakeBlockedDirectoryError(copy.path);
+    RETURN_IF_ERROR(CreateLocalDirectories(GetLocalPath(copy.path)));
+    return SetTemporaryMode(copy);
+  }
+
+  // The directory stays writable until the whole tree has been copied.
+  absl::Status SetTemporaryMode(const PlannedCopy& directory) const {
+    return directory.mode ? SetMode(directory.path, *directory.mode | S_IRWXU) : absl::OkStatus();
+  }
+
+  absl::Status SetMode(const std::string& path, mode_t mode) const {
+    const std::string local_path = GetLocalPath(path);
+    if (chmod(local_path.c_str(), mode) == 0 || IsAttributeRefusal(errno)) return absl::OkStatus();
+    return MakeLocalError("cannot set the mode of", local_path);
+  }
+
+  absl::Status DownloadFile(const PlannedCopy& copy) const {
+    const std::string local_path = GetLocalPath(copy.path);
+    if (copy.action == TreeAction::kSetMode && copy.original && copy.mode) {
+      RETURN_IF_ERROR(CheckOriginalEntry(local_path, copy.original->local_version));
+      return SetMode(copy.path, *copy.mode & ACCESSPERMS);
+    }
+    const auto current = GetLocalFileStatus(local_path, /*follows_symlink=*/false);
+    // A second name may be that of a killed download, whose files only another download removes.
+    if (ReplacesFiles() && current.ok() && current->link_count == 1 && IsCompleteCopy(copy)) {
+      return SyncLocalEntry(local_path);
+    }
+    std::optional<LocalFileIdentity> replaced_file;
+    if (current.ok() && copy.original &&
+        current->version.IsSameFile(copy.original->local_version)) {
+      replaced_file = current->version.identity;
+      // A file that was written since the listing is now the newer one.
+      if (GetOptions().update && !GetOptions().overwrite) {
+        RETURN_IF_ERROR(CheckOriginalEntry(local_path, copy.original->local_version));
+      }
+    }
+    const DownloadOptions options = {
+        .overwrite = ReplacesFiles(), .transfer = MakeFileOptions(), .sync_directory = false};
+    const absl::Status status =
+        DownloadToPath(GetClient(), GetStoredPath(copy.path), local_path, options, replaced_file)
+            .status();
+    RETURN_IF_ERROR(AcceptIdenticalFile(status, copy));
+    // Whoever wrote the identical file may not have synced it.
+    if (status.ok() || FindLocalSymlinkTarget(copy.path)) return absl::OkStatus();
+    return SyncLocalEntry(local_path);
+  }
+
+  // The stored files that the partial file of another download could replace.
+  std::vector<const PlannedCopy*> deferred_copies_;
+};
+
+}  // namespace
+
+TreeTransferResult DownloadTree(Client& client, const std::string& stored_directory,
+                                const std::string& local_directory,
+                                const TreeTransferOptions& options) {
+  return TreeDownload(client, PlanExecutor::Direction::kDownload, local_directory, stored_directory,
+                      options)
+      .RunTransfer();
+}
+
+}  // namespace rackfs

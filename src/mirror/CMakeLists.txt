@@ -1,0 +1,1 @@
+rackfs_add_module(mirror DEPENDS rackfs_client)
