@@ -202,12 +202,12 @@ TEST_F(ControlTest, MassSilenceRestrictsRepairToLastReplicasForAFixedTime) {
   proto::ClusterStatus status = FetchStatus();
   EXPECT_TRUE(status.repair().is_held());
   EXPECT_EQ(status.chunks().single_replica(), 0);
-  EXPECT_GT(status.chunks().under_replicated(), status.chunks().lost() + 20);
+  EXPECT_GT(status.chunks().under_replicated(), status.chunks().unavailable() + 20);
 
   GetWorld().RunFor(15s);
   status = FetchStatus();
   EXPECT_FALSE(status.repair().is_held());
-  EXPECT_EQ(status.chunks().under_replicated(), status.chunks().lost());
+  EXPECT_EQ(status.chunks().under_replicated(), status.chunks().unavailable());
 }
 
 TEST_F(ControlTest, MaintenancePostponesDeath) {

@@ -30,6 +30,30 @@ class ReportTest : public RestoreTest {
   }
 };
 
+TEST_F(ReportTest, ChunkOfDeadServersIsLostOnlyOnceTheyReturnWithoutTheirDisks) {
+  StartCluster(1);
+  const Nodes holders = FindReplicaServers();
+  const auto check_file = [&] {
+    return client_.RunTask(client_.core->CheckFile("/data/file", {})).value();
+  };
+  CutPower(holders);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 3; }));
+  GetWorld().RunFor(1s);
+
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 1);
+  EXPECT_EQ(FetchStatus().chunks().lost(), 0);
+  EXPECT_EQ(check_file().unavailable_ranges.size(), 1);
+  EXPECT_TRUE(check_file().lost_ranges.empty());
+
+  for (const ServerNode* holder : holders) holder->disks.front()->Wipe();
+  StartNodes(holders);
+  GetWorld().RunFor(5s);
+
+  EXPECT_EQ(FetchStatus().chunks().lost(), 1);
+  EXPECT_TRUE(check_file().unavailable_ranges.empty());
+  EXPECT_EQ(check_file().lost_ranges.size(), 1);
+}
+
 TEST_F(ReportTest, ChunksOfSuspectServersAreUnavailableAndTheCheckerRejectsABetterStatus) {
   options_.master.control.dead_timeout = 5min;
   StartCluster(8);

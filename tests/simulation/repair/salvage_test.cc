@@ -83,7 +83,9 @@ TEST_F(SalvageTest, CopiesTheLastReplicaFromAServerThatReturnsAfterItsRetention)
   CutPower({&survivor});
   GetWorld().RunFor(1min);
   CutPowerOfOtherHolders(survivor);
-  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().lost() == 1; }));
+  ASSERT_TRUE(WaitForStatus([](const auto& status) {
+    return status.chunkservers().dead() == 3 && status.chunks().unavailable() == 1;
+  }));
   // The next leader knows of the replica only from the log.
   cluster_->FindLeader()->process->Kill();
   GetWorld().RunFor(10s);
@@ -202,7 +204,7 @@ TEST_P(PartialCopyAtLevelTest, SpreadsTheIntactBlocksOfADamagedLastReplicaAndLat
   CutPowerOfOtherHolders(*holders[0]);
   GetWorld().RunFor(1min);
   EXPECT_EQ(SelectHolders().size(), kReplicaCount);
-  EXPECT_EQ(FetchStatus().chunks().lost(), 1);
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 1);
 
   CutPower({holders[0]});
   cluster_->FindLeader()->process->Kill();
@@ -269,7 +271,7 @@ TEST_F(SalvageTest, GivesUpOnlyTheDamagedSmallFileOfAnUnlistedLastReplica) {
 
   // Compaction moves the other files, so the chunk is lost only as long as the damaged one exists.
   GetWorld().RunFor(3 * options_.master.compaction_interval);
-  EXPECT_EQ(FetchStatus().chunks().lost(), 1);
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 1);
   ASSERT_OK(client_.RunTask(client_.core->Remove("/1", {.purge = true})));
   ASSERT_OK(client_.RunTask(client_.core->Rename("/2", "/data/file", {.overwrite = true})));
   content_ = get_content(2);

@@ -19,7 +19,7 @@ TEST_F(VerificationTimeTest, FileWhoseReplicasAreAllDeadIsNotReportedAsVerified)
   std::erase_if(holders, [](ServerNode* node) { return ListReplicas({node}).empty(); });
 
   CutPower(holders);
-  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().lost() > 0; }));
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 3; }));
 
   EXPECT_EQ(get_verification_time(), 0);
 }

@@ -33,6 +33,15 @@ uint32_t EstimateLinkPercent(uint32_t chunk_length, uint32_t file_bytes) {
       kDataPercent * chunk_length / file_bytes + 1 + kFetchOverheadPercent, 100));
 }
 
+// Returns true if a server that the masters cannot reach may still have one of `replicas`.
+bool HasReplicaOnDeadServer(const ReplicaList& replicas, const ServerTable& servers) {
+  return std::ranges::any_of(replicas, [&](const Replica& replica) {
+    return replica.state != ReplicaState::kMissing &&
+           !servers.GetDisk(replica.disk_index).is_failed &&
+           servers.GetServerOfDisk(replica.disk_index).is_dead;
+  });
+}
+
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
@@ -83,6 +92,13 @@ void RedundancyTracker::RecordChunkChange(ChunkId chunk_id) {
 }
 
 void RedundancyTracker::ExamineDisk(DiskIndex disk) {
+  // A dead server that returns without the disk confirms a loss, but does not change its view.
+  if (!context_.GetServers().GetDisk(disk).is_failed) {
+    failed_disks_.erase(disk);
+  } else if (failed_disks_.insert(disk).second && !lost_chunk_ids_.empty()) {
+    scanner_.ForceWalk(disk);
+    change_.NotifyOne();
+  }
   if (scanner_.ExamineDisk(disk, !backoffs_.IsEmpty())) change_.NotifyOne();
 }
 
@@ -218,6 +234,11 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
       record->referenced_bytes == 0) {
     assessment.redundancy = Redundancy::kFull;
     unreferenced_lost_chunk_ids_.insert(chunk_id);
+  }
+  // Repair does not wait for a dead server, but its silence is no evidence of a loss.
+  if (assessment.redundancy == Redundancy::kLost &&
+      HasReplicaOnDeadServer(chunks.GetReplicas(chunk_id), context_.GetServers())) {
+    assessment.redundancy = Redundancy::kNoLiveRack;
   }
   counters_.SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
   if (!record->is_sealed) assessment.request.reset();

@@ -101,6 +101,8 @@ class RedundancyTracker {
   absl::btree_set<ChunkId> lost_chunk_ids_;
   // The lost chunks that no file uses, which count as kFull.
   absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
+  // As of the latest ExamineDisk().
+  absl::btree_set<DiskIndex> failed_disks_;
 
   absl::btree_multiset<ChunkId> busy_chunk_ids_;
   absl::btree_map<ChunkId, ReplicaMove> moves_;
