@@ -42,9 +42,17 @@ absl::Status CheckNodesJoined(const std::vector<LocalNode>& nodes,
   return absl::OkStatus();
 }
 
+bool IsWritable(const proto::ClusterStatus& status) {
+  return !status.is_awaiting_server_quorum() &&
+         kStandardRedundancy.HasEnoughRacks(status.writable_racks());
+}
+
 absl::Status MakeTimeoutError(const std::vector<LocalNode>& nodes,
                               const absl::StatusOr<proto::ClusterStatus>& status) {
   std::string cause = "fewer than 3 racks are writable; see `rackfs status --servers`";
+  if (status.ok() && status->is_awaiting_server_quorum()) {
+    cause = "too few chunkservers have confirmed the masters; see `rackfs accept-restore`";
+  }
   const absl::Status join_status = CheckNodesJoined(nodes, status.value_or(proto::ClusterStatus()));
   if (!join_status.ok()) cause = std::string(join_status.message());
   if (!status.ok()) absl::StrAppend(&cause, " (", status.status().message(), ")");
@@ -74,8 +82,7 @@ absl::Status WaitForCluster(const ClusterDirectory& directory, const std::vector
   ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
   proto::GetClusterStatusRequest request;
   request.set_include_servers(true);
-  const size_t required_rack_count =
-      CanAcceptWrites(nodes) ? kStandardRedundancy.GetCopyCount() : 0;
+  const bool expects_writes = CanAcceptWrites(nodes);
 
   TimePoint join_deadline = deadline;
   while (true) {
@@ -86,7 +93,7 @@ absl::Status WaitForCluster(const ClusterDirectory& directory, const std::vector
           "the cluster is frozen: ", status->freeze_reason(), "; see `rackfs accept-restore`"));
     }
     const TimePoint now = std::chrono::steady_clock::now();
-    if (status.ok() && status->writable_racks() >= required_rack_count) {
+    if (status.ok() && (!expects_writes || IsWritable(*status))) {
       join_deadline = std::min(join_deadline, now + kJoinTimeout);
       const absl::Status join_status = CheckNodesJoined(nodes, *status);
       if (join_status.ok()) return absl::OkStatus();

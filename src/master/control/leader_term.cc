@@ -130,7 +130,10 @@ void LeaderTerm::FillActivityStatus(proto::ClusterStatus& status) const {
 
   *status.mutable_traffic() = monitor_.GetTraffic();
   status.set_freeze_reason(context_.GetState().GetFreezeReason());
-  status.set_is_awaiting_server_quorum(IsAwaitingServerQuorum(context_.GetRestoreState()));
+  // Until a pending freeze is logged, there is no `freeze_reason`, and the state is not confirmed.
+  const RestoreState restore_state = context_.GetRestoreState();
+  status.set_is_awaiting_server_quorum(IsAwaitingServerQuorum(restore_state) ||
+                                       restore_state == RestoreState::kFreezing);
   *status.mutable_background_policy() = context_.GetState().GetBackgroundPolicy();
 }
 

@@ -293,7 +293,7 @@ TEST_F(SalvageTest, SharedExtentsLeaveADamagedChunk) {
     EXPECT_TRUE(client_.RunTask(client_.core->ReadFile(path)).value().GetView() ==
                 content_.GetView().substr(0, content_.size() * 3 / 4));
   }
-  EXPECT_EQ(FetchStatus().chunks().lost(), 0);
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 0);
 }
 
 TEST_F(SalvageTest, ServesThePrefixOfATruncatedFoundReplica) {
