@@ -49,10 +49,10 @@ def test_files_survive_destruction_of_all_holders_of_a_chunk(cluster):
             assert cluster.read_file(path) == content
 
     check_contents()
-    wait_until(lambda: cluster.get_report("status")["chunks"]["lost"] > 0)
+    wait_until(lambda: cluster.get_report("status")["chunks"]["unavailable"] > 0)
     check_contents()
     cluster.run_command("background", "--set=repair=100%")
     check_contents()
     wait_until(lambda: cluster.find_underreplicated_chunks(contents) == [])
-    wait_until(lambda: cluster.get_report("status")["chunks"]["lost"] == 0)
+    wait_until(lambda: cluster.get_report("status")["chunks"]["unavailable"] == 0)
     check_contents()
