@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -14,9 +15,11 @@ namespace {
 
 constexpr size_t kMaxConcurrentUndeletions = 64;
 
-// The newest selected trash entry of one path.
+// The newest selected trash entry of one path. An entry with files outranks empty directories.
 struct Candidate {
   uint64_t trash_id = 0;
+  // The newest empty directory of the path, which is restored if this entry is superseded.
+  std::optional<uint64_t> empty_directory_trash_id;
   int64_t deletion_time_unix_ms = 0;
   // True for a file, and for a directory that was deleted with files below it.
   bool has_files = false;
@@ -68,11 +71,15 @@ class TreeUndeletion {
     if (entry.deletion_time_unix_ms < options_.deleted_after_unix_ms) return absl::OkStatus();
     ASSIGN_OR_RETURN(const PathComponents components, SplitPath(entry.path));
     Candidate& candidate = candidates_by_depth_[components.size()][entry.path];
+    const bool has_files = !entry.file.is_directory || entry.file.file_count > 0;
     // The entries of one path and team are listed in the order of their deletion.
-    if (entry.deletion_time_unix_ms >= candidate.deletion_time_unix_ms) {
+    const bool is_newer = entry.deletion_time_unix_ms >= candidate.deletion_time_unix_ms;
+    if (has_files == candidate.has_files ? is_newer : has_files) {
       candidate = {.trash_id = entry.trash_id,
                    .deletion_time_unix_ms = entry.deletion_time_unix_ms,
-                   .has_files = !entry.file.is_directory || entry.file.file_count > 0};
+                   .has_files = has_files};
+    } else if (!has_files && is_newer) {
+      candidate.empty_directory_trash_id = entry.trash_id;
     }
     return absl::OkStatus();
   }
@@ -107,11 +114,21 @@ class TreeUndeletion {
     return JoinPath(destination);
   }
 
-  // `candidate` points into `candidates_by_depth_`.
+  // `candidate` must outlive the task.
   Task<> RestoreCandidate(std::string path, Candidate* candidate) {
+    // The entry is an older version of a part of an ancestor that stays in the trash.
+    if (std::ranges::any_of(ListAncestors(path), [&](const Candidate* ancestor) {
+          return !ancestor->is_restored &&
+                 ancestor->deletion_time_unix_ms >= candidate->deletion_time_unix_ms;
+        })) {
+      co_return;
+    }
     if (candidate->is_superseded) {
       RecordConflict(path, *candidate);
-      co_return;
+      if (!candidate->empty_directory_trash_id) co_return;
+      Candidate directory = {.trash_id = *candidate->empty_directory_trash_id,
+                             .deletion_time_unix_ms = candidate->deletion_time_unix_ms};
+      co_return co_await RestoreCandidate(path, &directory);
     }
     // With a path, each call would list the trash again to check the id.
     const UndeleteOptions options = {candidate->trash_id, GetDestination(path)};

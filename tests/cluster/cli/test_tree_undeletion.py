@@ -5,6 +5,8 @@ import stat
 import time
 from datetime import datetime, timezone
 
+import pytest
+
 
 def store_files(client, root, contents):
     for name, content in contents.items():
@@ -131,3 +133,32 @@ def test_repetition_continues_after_a_refusal(shared_cluster, add_team):
     client.run_command("undelete", "-r", "/")
 
     assert client.list_names(f"/{team}") == ["a", "b"]
+
+
+@pytest.mark.parametrize("has_later_deletion", [False, True])
+def test_overwritten_version_stays_in_the_trash_with_its_directory(shared_cluster, directory,
+                                                                   has_later_deletion):
+    tree = f"{directory}/tree"
+    for content in b"overwritten", b"last":
+        store_files(shared_cluster, tree, {"file": content})
+    shared_cluster.run_command("rm", "-r", tree)
+    shared_cluster.run_command("mkdir", tree)
+    if has_later_deletion:
+        store_files(shared_cluster, tree, {"lock": b""})
+        shared_cluster.run_command("rm", f"{tree}/lock")
+
+    assert shared_cluster.try_command("undelete", "-r", tree).returncode == 1
+
+    assert shared_cluster.list_names(tree) == (["lock"] if has_later_deletion else [])
+
+
+def test_later_empty_directory_does_not_hide_the_files(shared_cluster, directory):
+    tree = f"{directory}/tree"
+    store_files(shared_cluster, tree, {"file": b"content"})
+    shared_cluster.run_command("rm", "-r", tree)
+    shared_cluster.run_command("mkdir", tree)
+    shared_cluster.run_command("rm", "-r", tree)
+
+    shared_cluster.run_command("undelete", "-r", tree)
+
+    assert shared_cluster.read_file(f"{tree}/file") == b"content"
