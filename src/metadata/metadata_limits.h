@@ -22,8 +22,10 @@ inline constexpr size_t kMaxStepSourceCount = kMaxCopiedExtents / (2 * kMaxSegme
 inline constexpr size_t kMaxAttributeCount = 256;
 inline constexpr size_t kMaxStagingKeyBytes = 2 * kMaxPathBytes;
 
-// Files and directories in the namespace, the trash and staging together.
-inline constexpr int64_t kMaxEntryCount = 200'000'000;
+// Files and directories in the namespace, the trash and staging together. The other half of the
+// 32-bit slots remains for purged entries. The memory budget is the limit of a smaller master.
+inline constexpr int64_t kMaxEntryCount = 2'000'000'000;
+inline constexpr int64_t kMaxLevel3EntryCount = 200'000'000;
 inline constexpr int64_t kMaxTeamBytes = int64_t{1} << 61;
 
 inline constexpr size_t kMaxTeamCount = 100'000;

@@ -31,7 +31,7 @@ struct Tables {
   }
 
   ClusterState cluster;
-  TeamTable teams;
+  TeamTable teams{cluster};
   SessionTable sessions;
   LockTable locks{sessions};
   // See proto::UpdateDelegationGroups.

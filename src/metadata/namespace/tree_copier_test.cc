@@ -63,5 +63,21 @@ TEST_F(TreeSnapshotTest, LimitsPendingSnapshots) {
   EXPECT_OK(Mutate(request));
 }
 
+using EntryLimitTest = StateFixture;
+
+TEST_F(EntryLimitTest, FeatureLevel4AdmitsMoreThan200MillionEntries) {
+  ApplyText("cluster {raise_feature_level {feature_level: 3}}");
+  PutFiles("/d", 8000);
+  // Each snapshot doubles the tree, and counts before its entries exist.
+  const auto double_tree = [&](int index) {
+    return Mutate(StrFormat("create_snapshot {source: '/d' destination: '/d/s%d'}", index));
+  };
+  for (int index = 0; index < 14; ++index) ASSERT_OK(double_tree(index));
+  EXPECT_THAT(double_tree(14), HasReason(ErrorReason::kQuotaExceeded));
+  ApplyText("cluster {raise_feature_level {feature_level: 4}}");
+  ASSERT_OK(double_tree(14));
+  EXPECT_EQ(GetFileInfo("/d").value().file_count(), 8000U << 15);
+}
+
 }  // namespace
 }  // namespace rackfs::metadata

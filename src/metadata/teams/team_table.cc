@@ -100,9 +100,11 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
 }
 
 absl::Status TeamTable::CheckEntryCount(int64_t added_count) const {
-  if (added_count <= 0 || entry_count_ + added_count <= kMaxEntryCount) return absl::OkStatus();
+  const int64_t max_count =
+      cluster_.HasFeatureLevel(kFeatureLevel4) ? kMaxEntryCount : kMaxLevel3EntryCount;
+  if (added_count <= 0 || entry_count_ + added_count <= max_count) return absl::OkStatus();
   return MakeQuotaError(absl::StrFormat(
-      "the namespace would exceed its limit of %d files and directories", kMaxEntryCount));
+      "the namespace would exceed its limit of %d files and directories", max_count));
 }
 
 proto::QuotaBalance TeamTable::GetQuotaBalance(TeamId team_id) const {

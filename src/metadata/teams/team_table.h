@@ -10,7 +10,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/copy_on_write.h"
-#include "metadata/cluster/chunk_table.h"
+#include "metadata/cluster/cluster_state.h"
 #include "metadata/namespace/inode_table.h"
 #include "metadata/teams/usage.h"
 #include "proto/master.pb.h"
@@ -51,6 +51,9 @@ StagingCharge GetStagingCharge(StagingRole role, const Usage& usage);
 class TeamTable {
  public:
   using Teams = CopyOnWriteArray<Team, 16>;
+
+  // `cluster` supplies the feature level, and must outlive the table.
+  explicit TeamTable(const ClusterState& cluster) : cluster_(cluster) {}
 
   size_t GetTeamCount() const { return teams_.GetSize(); }
   const Team& operator[](TeamId team_id) const { return teams_[team_id]; }
@@ -106,6 +109,7 @@ class TeamTable {
   Teams::Capture CaptureTeams() { return teams_.CaptureElements(); }
 
  private:
+  const ClusterState& cluster_;
   Teams teams_;
   absl::btree_map<std::string, TeamId> ids_by_name_;
   absl::btree_map<TeamId, absl::btree_set<TeamId>> grantors_;
