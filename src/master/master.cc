@@ -29,6 +29,8 @@ constexpr uint64_t kDescriptorReserveDivisor = 16;
 constexpr uint64_t kMinReservedDescriptorCount = 64;
 // Four times the memory of an idle connection, so that connections get a quarter of the memory.
 constexpr uint64_t kMemoryBytesPerConnection = 96 * kKiB;
+// The log for a master that fetches a snapshot gets this part of the memory.
+constexpr uint64_t kRetainedLogMemoryDivisor = 8;
 // Holds the backlog of a failover, which a refusal would only send again.
 constexpr size_t kRequestsPerConnection = 2;
 
@@ -81,6 +83,8 @@ struct Master::Components {
                .cluster_id = options.cluster_id,
                .initial_members = options.initial_members,
                .settings = options.settings.paxos,
+               .host_bandwidth = options.bandwidth.host_bandwidth,
+               .max_retained_log_bytes = options.memory_bytes / kRetainedLogMemoryDivisor,
                .rack = options.rack,
                .can_hold_second_state = [this,
                                          &options] { return CanHoldSecondState(state, options); },

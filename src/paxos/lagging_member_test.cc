@@ -46,30 +46,75 @@ TEST_F(MemberGroupTest, FollowerThatFetchesASnapshotIsNotUpToDate) {
   EXPECT_TRUE(get_status().IsUpToDate());
 }
 
-TEST_F(MemberGroupTest, FollowerThatRestartsAfterAFetchNeedsNoSecondSnapshot) {
-  int restart_count = 0;
-  group_.GetOptions().can_hold_second_state = [] { return false; };
-  group_.GetOptions().request_restart = [&](std::optional<RecoveredState>) { ++restart_count; };
-  settings_.snapshot_log_bytes = 256 * kKiB;
-  StartGroup(1);
-  SimulatedMaster& follower = *group_.GetFollowers()[0];
-  const auto append_log = [&](int entry_count) {
+// `follower_` has fetched a snapshot, and is down as during the load after its restart.
+class LoadAfterFetchTest : public GroupTest {
+ protected:
+  static constexpr size_t kEntryBytes = 128 * kKiB;
+
+  void SetUp() override {
+    group_.GetOptions().can_hold_second_state = [] { return false; };
+    group_.GetOptions().request_restart = [&](std::optional<RecoveredState>) { ++restart_count_; };
+    group_.GetOptions().max_retained_log_bytes = 64 * kEntryBytes;
+    settings_.snapshot_log_bytes = 2 * kEntryBytes;
+    StartGroup(1);
+    follower_ = group_.GetFollowers()[0];
+    follower_->process->Pause();
+    AppendEntries(8);
+    follower_->process->Resume();
+    ASSERT_TRUE(world_.RunUntil([&] { return restart_count_ > 0; }, 1min));
+    EXPECT_LT(follower_->state_machine->GetSummary().command_count, 5U);
+    follower_->host.KillProcesses();
+  }
+
+  void AppendEntries(int entry_count) {
     for (int count = 0; count < entry_count; ++count) {
-      ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(128 * kKiB, 'c')));
+      ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(kEntryBytes, 'c')));
       world_.RunFor(1s);
     }
-  };
-  follower.process->Pause();
-  append_log(8);
-  follower.process->Resume();
-  ASSERT_TRUE(world_.RunUntil([&] { return restart_count > 0; }, 1min));
-  EXPECT_LT(follower.state_machine->GetSummary().command_count, 5U);
+  }
 
+  void ExpectConvergenceWithoutSecondSnapshot() {
+    group_.Start(*follower_);
+    EXPECT_TRUE(group_.WaitUntilConverged());
+    EXPECT_EQ(restart_count_, 1);
+  }
+
+  SimulatedMaster* follower_ = nullptr;
+  int restart_count_ = 0;
+};
+
+TEST_F(LoadAfterFetchTest, FollowerNeedsNoSecondSnapshotAfterALongLoad) {
+  AppendEntries(8);
+  world_.RunFor(15min);
+  ExpectConvergenceWithoutSecondSnapshot();
+}
+
+TEST_F(LoadAfterFetchTest, FollowerNeedsNoSecondSnapshotAfterALogLargerThanTheState) {
+  AppendEntries(48);
+  ExpectConvergenceWithoutSecondSnapshot();
+}
+
+TEST_F(LoadAfterFetchTest, LeaderBoundsTheRetainedLog) {
+  AppendEntries(80);
+  group_.Start(*follower_);
+  EXPECT_TRUE(world_.RunUntil([&] { return restart_count_ == 2; }, 1min));
+}
+
+TEST_F(MemberGroupTest, SnapshotTransferRateFollowsTheHostBandwidth) {
+  settings_.snapshot_log_bytes = 64 * kKiB;
+  group_.GetOptions().host_bandwidth = 1 * kMiB;
+  group_.SetSnapshotPaddingBytes(4 * kMiB);
+  StartGroup(1);
+  SimulatedMaster& follower = *group_.GetFollowers()[0];
   follower.host.KillProcesses();
-  append_log(8);
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK(group_.Propose(group_.WaitForLeader(), std::string(512 * kKiB, 'c')));
+    world_.RunFor(500ms);
+  }
+  const TimePoint start_time = world_.GetTime();
   group_.Start(follower);
-  EXPECT_TRUE(group_.WaitUntilConverged());
-  EXPECT_EQ(restart_count, 1);
+  ASSERT_TRUE(group_.WaitUntilConverged(1min));
+  EXPECT_NEAR(ToSeconds(world_.GetTime() - start_time), 8, 2);
 }
 
 // Two masters are down, and `follower_` has fetched a snapshot and requested its restart.

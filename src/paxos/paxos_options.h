@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -12,6 +14,11 @@
 namespace rackfs {
 
 struct PaxosOptions {
+  uint64_t GetSnapshotTransferRate() const {
+    return settings.snapshot_transfer_rate > 0 ? settings.snapshot_transfer_rate
+                                               : std::max<uint64_t>(host_bandwidth / 2, 1);
+  }
+
   std::string name;
   // Messages and directories of another cluster are refused.
   std::string cluster_id;
@@ -19,6 +26,11 @@ struct PaxosOptions {
   // whose `name` is absent is a learner until ReplaceMember() adds it.
   std::vector<Member> initial_members;
   PaxosSettings settings;
+  // Of this master's link, in bytes per second.
+  uint64_t host_bandwidth = BandwidthSettings().host_bandwidth;
+  // The memory that the log may take while a peer fetches and loads a snapshot. The size of that
+  // snapshot is allowed in any case.
+  uint64_t max_retained_log_bytes = 0;
   // If not empty, ReplaceMember() adds this master only with this rack.
   std::string rack;
   // If this returns false, a fetched snapshot is only stored, and `request_restart` is called. The

@@ -13,7 +13,8 @@ void PaxosSettings::Register(SettingsRegistry& registry) {
   registry.AddDuration("paxos.verification_interval", &verification_interval,
                        "Time between two verifications of a master's stored snapshot and log");
   registry.AddRate("paxos.snapshot_transfer_rate", &snapshot_transfer_rate,
-                   "Maximum rate at which a master downloads a snapshot");
+                   "Maximum rate at which a master downloads a snapshot. By default, half of "
+                   "network.host_bandwidth.");
   registry.AddSize("paxos.max_pending_size", &max_pending_bytes, 8 * kMiB, kGiB,
                    "Size of uncommitted commands above which the leader refuses mutations");
 }

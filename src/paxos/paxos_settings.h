@@ -18,8 +18,8 @@ struct PaxosSettings {
   uint64_t snapshot_log_bytes = 64 * kMiB;
   // The time between two verifications of the stored snapshot and log.
   Duration verification_interval = 10min;
-  // Bounds the bytes per second of one snapshot transfer.
-  uint64_t snapshot_transfer_rate = 60'000'000;
+  // Bounds the bytes per second of one snapshot transfer. Zero means half of the host's bandwidth.
+  uint64_t snapshot_transfer_rate = 0;
   // Bounds the bytes of commands that are proposed and not yet applied.
   uint64_t max_pending_bytes = 32 * kMiB;
 

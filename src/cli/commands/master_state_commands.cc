@@ -56,7 +56,7 @@ class MasterStateTool {
   explicit MasterStateTool(const NodeSetup& node)
       : data_directory_(node.config.directories.front()),
         options_{node.config.name, node.config.cluster_id, node.config.masters,
-                 node.settings.master.paxos},
+                 node.settings.master.paxos, node.settings.bandwidth.host_bandwidth},
         rpc_client_(runtime_, {node.keys.GetServerKey(), node.config.encryption}) {}
   ~MasterStateTool() { runtime_.Shutdown(); }
 

@@ -25,7 +25,7 @@ SnapshotDownload::Options MakeDownloadOptions(const PaxosOptions& options, Addre
   return {.address = std::move(address),
           .envelope = MakeEnvelope(options.cluster_id),
           .minimum_index = minimum_index,
-          .bytes_per_second = options.settings.snapshot_transfer_rate,
+          .bytes_per_second = options.GetSnapshotTransferRate(),
           .timeout = kCallTimeout};
 }
 

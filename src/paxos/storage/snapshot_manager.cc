@@ -23,8 +23,6 @@ constexpr Duration kMaxCheckpointInterval = 1h;
 
 constexpr size_t kTransferPieceBytes = 1 * kMiB;
 constexpr Duration kUploadIdleTimeout = 60s;
-// A peer that restarts after its transfer is unreachable while it loads the snapshot.
-constexpr Duration kPeerRestartTimeout = 10min;
 
 // Exported from the start, so that an alert sees the first increment.
 prometheus::Counter& divergence_counter =
@@ -91,14 +89,13 @@ Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> SnapshotManager::ReadSnap
           ErrorDetail::kProgressCount, written_piece_count_);
     }
     request.set_file_id(file_id_);
+    // A backup has no recipient name.
+    if (request.envelope().has_recipient_name()) uploaded_index_ = snapshot_.last.index;
   }
   absl::StatusOr<Buffer> bytes = co_await ReadPiece(request.file_id(), request.offset());
   if (!bytes.ok()) {
     if (request.file_id() == file_id_) is_file_damaged_ = true;
     co_return absl::UnavailableError(bytes.status().message());
-  }
-  if (request.envelope().has_recipient_name()) {
-    peer_restart_deadline_ = runtime_.GetTime() + kPeerRestartTimeout;
   }
   Message<wire::ReadSnapshotReply> reply{.payload = *std::move(bytes)};
   reply.header.set_file_id(request.file_id());
@@ -157,15 +154,18 @@ void SnapshotManager::StartDueOperation() {
 }
 
 void SnapshotManager::CompactLog() {
-  // A peer that is fetching a snapshot then needs the entries that follow it.
-  const Leader* leader = core_.GetLeader();
-  const bool has_peer_behind =
+  // A peer that fetches a snapshot then needs the entries that follow it. It is unreachable while
+  // it restarts and loads the snapshot, for a time that only the size of the state bounds.
+  if (core_.GetAcceptor().GetLog().GetBaseIndex() > uploaded_index_) uploaded_index_ = 0;
+  const bool has_uploaded = uploaded_index_ > 0;
+  uint64_t max_bytes = driver_.GetOptions().settings.snapshot_log_bytes / 4;
+  if (const Leader* leader = core_.GetLeader();
       leader != nullptr &&
-      leader->HasPeerBehind(snapshot_.last.index,
-                            /*includes_unreachable=*/runtime_.GetTime() < peer_restart_deadline_);
-  core_.CompactLog(snapshot_.last.index,
-                   has_peer_behind ? 8 * GetLogBytesThreshold()
-                                   : driver_.GetOptions().settings.snapshot_log_bytes / 4);
+      leader->HasPeerBehind(snapshot_.last.index, /*includes_unreachable=*/has_uploaded)) {
+    max_bytes = std::max(kSnapshotBytesPerLogByte * GetLogBytesThreshold(),
+                         has_uploaded ? driver_.GetOptions().max_retained_log_bytes : 0);
+  }
+  core_.CompactLog(snapshot_.last.index, max_bytes);
 }
 
 uint64_t SnapshotManager::GetLogBytesThreshold() const {
@@ -252,13 +252,12 @@ Task<absl::Status> SnapshotManager::CheckSpace() {
 Task<absl::Status> SnapshotManager::Fetch(Member source) {
   const LogIndex minimum_index = std::max(
       {core_.GetAcceptor().GetRequiredSnapshotIndex(), snapshot_.last.index, requested_index_});
-  SnapshotDownload download(
-      runtime_, driver_.GetRpcClient(),
-      {.address = source.address,
-       .envelope = driver_.MakeEnvelopeFor(source),
-       .minimum_index = minimum_index,
-       .bytes_per_second = driver_.GetOptions().settings.snapshot_transfer_rate,
-       .timeout = driver_.GetCallTimeout()});
+  SnapshotDownload download(runtime_, driver_.GetRpcClient(),
+                            {.address = source.address,
+                             .envelope = driver_.MakeEnvelopeFor(source),
+                             .minimum_index = minimum_index,
+                             .bytes_per_second = driver_.GetOptions().GetSnapshotTransferRate(),
+                             .timeout = driver_.GetCallTimeout()});
   if (has_operation_failed_ && !(co_await CheckSpace()).ok()) co_await store_.RemoveUnusedFiles();
   std::shared_ptr<SnapshotLoader> loader;
   if (driver_.GetOptions().can_hold_second_state()) loader = state_machine_.CreateSnapshotLoader();

@@ -83,7 +83,8 @@ class SnapshotManager {
 
   wire::StateDigest agreed_digest_;
   std::map<uint64_t, Upload> uploads_;
-  TimePoint peer_restart_deadline_ = TimePoint::min();
+  // Of the last snapshot that a peer began to fetch, while the log continues it. Otherwise zero.
+  LogIndex uploaded_index_ = 0;
 };
 
 }  // namespace rackfs::paxos
