@@ -28,6 +28,8 @@ struct ChunkserverSettings {
 struct ChunkserverOptions {
   std::string name;
   std::string rack;
+  // May be empty.
+  std::string zone;
   std::string host;
   // The address that the masters give to clients and to other chunkservers.
   Address address;

@@ -57,6 +57,7 @@ std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& statu
                    FormatRackNames(status, [](const Rack& rack) { return !rack.is_writable(); })));
   if (!kStandardRedundancy.HasEnoughRacks(status.writable_racks()))
     return "writes are refused: " + writable_racks;
+  if (status.has_too_few_zones()) return "writes are refused: they need 2 writable zones";
   if (allows_write_outage) return std::nullopt;
   const std::string outage = "a restart would stop writes (--allow-write-outage accepts that): ";
   if (!kStandardRedundancy.HasSpareRack(status.writable_racks())) return outage + writable_racks;

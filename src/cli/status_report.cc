@@ -12,6 +12,7 @@
 #include "common/feature_level.h"
 #include "common/master_racks.h"
 #include "common/units.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "protocol/cluster_status.h"
 
 namespace rackfs {
@@ -121,6 +122,11 @@ std::string FormatRepair(const proto::ClusterStatus& status) {
   if (repair.remaining_bytes() == 0 && repair.running_tasks() == 0) {
     if (status.chunks().under_replicated() == 0) return "idle";
     if (status.chunkservers().suspect() == 0) return "waiting for faulty disks or dead servers";
+    if (!repair.down_zones().empty()) {
+      return absl::StrCat(
+          "waits for liveness.zone_timeout or `rackfs drain ZONE`; zones that are down: ",
+          FormatNames({repair.down_zones().begin(), repair.down_zones().end()}));
+    }
     return FormatMaintenance(status).empty()
                ? "starts if the suspect servers do not return within liveness.dead_timeout"
                : "starts after liveness.dead_timeout, but not before a server's maintenance ends";
@@ -227,7 +233,7 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
            "fsck`.";
   }
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  if (CountKnownMissingRacks(chunks) == kReplicaCount) {
+  if (CountKnownMissingRacks(chunks) == kStandardRedundancy.GetCopyCount()) {
     return absl::StrFormat(
         "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
         FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"));
@@ -269,9 +275,13 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
     warnings.push_back(absl::StrCat("THE CLUSTER IS FROZEN: ", status.freeze_reason(),
                                     ". See `rackfs accept-restore`."));
   }
-  if (status.writable_racks() < kReplicaCount) {
+  if (!kStandardRedundancy.HasEnoughRacks(status.writable_racks())) {
     warnings.push_back(absl::StrFormat("WRITES ARE REFUSED: they need %d writable racks, found %d.",
-                                       kReplicaCount, status.writable_racks()));
+                                       kStandardRedundancy.GetCopyCount(),
+                                       status.writable_racks()));
+  }
+  if (status.has_too_few_zones()) {
+    warnings.emplace_back("WRITES ARE REFUSED: they need 2 writable zones.");
   }
   if (const std::string names = FormatNonvotingMasterNames(status); !names.empty()) {
     warnings.push_back(absl::StrCat(

@@ -8,6 +8,7 @@
 #include "client/proto_conversion.h"
 #include "client/read/extent_reader.h"
 #include "common/crc32c.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
@@ -202,7 +203,7 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       if (!replica.is_disk_unhealthy() && replica.state() != "suspect")
         racks.insert(replica.rack());
     }
-    if (racks.size() < kReplicaCount) {
+    if (!kStandardRedundancy.HasEnoughRacks(racks.size())) {
       std::vector<FileRange>& unreadable_ranges =
           has_unreachable_replica ? check.unavailable_ranges : check.lost_ranges;
       AppendRange({start, end - start},

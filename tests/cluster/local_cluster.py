@@ -110,6 +110,7 @@ class Node:
     http_address: str
     config_file: str
     log_file: str
+    zone: str | None = None
 
 
 class LocalCluster(CommandLine):

@@ -129,6 +129,7 @@ Reply<proto::GetRegistrationResponse> GetRegistration(
   proto::GetRegistrationResponse response;
   response.set_name(server.options.name);
   response.set_rack(server.options.rack);
+  response.set_zone(server.options.zone);
   response.set_host(server.options.host);
   response.set_address(server.options.address);
   response.set_boot_id(server.boot_id);

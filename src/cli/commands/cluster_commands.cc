@@ -35,6 +35,8 @@ void AddUpCommand(Command& cluster) {
       command.AddCountOption("--chunkservers-per-rack", "At least 1 (default 2)");
   const auto& master_count =
       command.AddCountOption("--masters", "3 to 9 (default 6 in 3 racks, 4 in 4, otherwise 5)");
+  const auto& zone_count =
+      command.AddCountOption("--zones", "Zones that receive the racks in turn (default none)");
   const auto& chunk_size =
       command.AddOption("--chunk-size", "SIZE", "1MiB to 1GiB (default 256MiB)");
   const auto& settings = command.AddAssignmentOption("--set", "Setting; see `rackfs settings`");
@@ -44,7 +46,7 @@ void AddUpCommand(Command& cluster) {
   const auto& timeout = command.AddTimeoutOption();
   command.SetAction([&]() -> absl::Status {
     const ClusterDirectory directory(path);
-    LaunchOptions options = {rack_count, chunkservers_per_rack, master_count,
+    LaunchOptions options = {rack_count, chunkservers_per_rack, master_count, zone_count,
                              settings,   excluded_racks,        timeout};
     if (chunk_size) options.settings["chunk.size"] = *chunk_size;
     RETURN_IF_ERROR(StartLocalCluster(directory, options));
@@ -76,6 +78,7 @@ void PrintNodes(const std::vector<LocalNode>& nodes, bool is_json) {
     report.push_back({{"name", config.name},
                       {"role", GetRoleName(config.role)},
                       {"rack", config.rack},
+                      {"zone", config.zone.empty() ? Json() : Json(config.zone)},
                       {"pid", pid ? Json(*pid) : Json()},
                       {"data_directory", node.data_directory},
                       {"address", config.address},

@@ -11,6 +11,7 @@
 #include "cli/node/node_setup.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "paxos/core/membership.h"
 
 namespace rackfs {
@@ -32,9 +33,12 @@ std::vector<NodeConfig> ListNodes(const ClusterShape& shape) {
   const auto add_node = [&](NodeRole role, uint64_t rack_index, uint64_t node_index) {
     const std::string name = absl::StrCat(GetRoleName(role), node_index + 1);
     const std::string rack = absl::StrCat("rack", rack_index + 1);
+    const std::string zone =
+        shape.zone_count == 0 ? "" : absl::StrCat("zone", rack_index % shape.zone_count + 1);
     nodes.push_back({.role = role,
                      .name = name,
                      .rack = rack,
+                     .zone = zone,
                      .host = name,
                      .directories = {absl::StrCat("../", rack, "/", name)}});
   };
@@ -78,7 +82,7 @@ uint64_t GetDefaultMasterCount(uint64_t rack_count) {
 }
 
 absl::Status ValidateShape(const ClusterShape& shape) {
-  if (shape.rack_count < kReplicaCount) {
+  if (!kStandardRedundancy.HasEnoughRacks(shape.rack_count)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "--racks is %d, but every chunk is stored in 3 racks; pass at least 3", shape.rack_count));
   }
@@ -86,6 +90,11 @@ absl::Status ValidateShape(const ClusterShape& shape) {
     return absl::InvalidArgumentError(absl::StrFormat("--masters is %d; pass %d to %d",
                                                       shape.master_count, kMinMasterCount,
                                                       paxos::kMaxMemberCount));
+  }
+  if (shape.zone_count > shape.rack_count) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--zones is %d, but each zone needs one of the %d racks", shape.zone_count,
+                        shape.rack_count));
   }
   if (shape.chunkservers_per_rack == 0 ||
       shape.chunkservers_per_rack > kMaxChunkserverCount / shape.rack_count) {

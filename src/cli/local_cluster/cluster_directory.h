@@ -16,6 +16,8 @@ struct ClusterShape {
   uint64_t chunkservers_per_rack = 2;
   // The racks receive the masters in turn.
   uint64_t master_count = 5;
+  // The zones receive the racks in turn. Zero means no zones.
+  uint64_t zone_count = 0;
 };
 
 // Returns the size of a master group that restarts without one of `rack_count` racks.

@@ -15,6 +15,7 @@
 #include "cli/local_cluster/local_gateway.h"
 #include "cli/local_cluster/node_process.h"
 #include "cli/node/node_runner.h"
+#include "cli/node/zone_layout.h"
 #include "cli/output.h"
 #include "client/transfer/local_file.h"
 #include "common/status.h"
@@ -56,6 +57,18 @@ absl::Status ValidateOptions(const std::vector<LocalNode>& nodes, const LaunchOp
     return absl::InvalidArgumentError(absl::StrFormat(
         "--except-rack: expected one of %s, got \"%s\"", absl::StrJoin(racks, ", "), rack));
   }
+  return absl::OkStatus();
+}
+
+absl::Status CheckZones(const std::vector<LocalNode>& nodes, const LaunchOptions& options) {
+  std::vector<NodeConfig> configs(nodes.size());
+  std::ranges::transform(nodes, configs.begin(), &LocalNode::config);
+  if (const size_t count = CountZones(configs); options.zone_count.value_or(count) != count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the existing cluster has --zones %d; omit this option or choose another directory",
+        count));
+  }
+  if (const auto risk = DescribeZoneRisk(configs)) PrintError("warning: " + *risk);
   return absl::OkStatus();
 }
 
@@ -144,6 +157,7 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   shape.rack_count = options.rack_count.value_or(shape.rack_count);
   shape.chunkservers_per_rack = options.chunkservers_per_rack.value_or(shape.chunkservers_per_rack);
   shape.master_count = options.master_count.value_or(GetDefaultMasterCount(shape.rack_count));
+  shape.zone_count = options.zone_count.value_or(0);
   RETURN_IF_ERROR(ValidateShape(shape));
   RETURN_IF_ERROR(ParseNodeSettings(options.settings).status());
 
@@ -155,6 +169,7 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   if (is_new) RETURN_IF_ERROR(directory.CreateCluster(shape, options.settings));
   ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, directory.LoadNodes());
   RETURN_IF_ERROR(ValidateOptions(nodes, options));
+  RETURN_IF_ERROR(CheckZones(nodes, options));
   RETURN_IF_ERROR(SaveSettings(nodes, options.settings));
 
   std::vector<LocalNode> included_nodes;

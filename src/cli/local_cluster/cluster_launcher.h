@@ -17,6 +17,7 @@ struct LaunchOptions {
   std::optional<uint64_t> rack_count;
   std::optional<uint64_t> chunkservers_per_rack;
   std::optional<uint64_t> master_count;
+  std::optional<uint64_t> zone_count;
   // Saved in the configuration of every node.
   SettingValues settings;
   std::vector<std::string> excluded_racks;

@@ -122,6 +122,7 @@ absl::StatusOr<NodeConfig> LoadNodeConfig(const std::string& path) {
   config.encryption = file.GetFlag("encryption", true);
   config.name = ReadIdentifier(file, "name");
   config.rack = ReadIdentifier(file, "rack");
+  if (file.HasKey("zone")) config.zone = ReadIdentifier(file, "zone");
   config.address = ReadAddress(file, "address");
   config.listen_address = ReadAddress(file, "listen_address", config.address);
   config.host = file.GetString("host", config.address.substr(0, config.address.rfind(':')));
@@ -157,6 +158,7 @@ std::string FormatNodeConfig(const NodeConfig& config) {
   absl::StrAppend(&text, "encryption = ", config.encryption ? "true" : "false", "\n\n");
   add_string("name", config.name);
   add_string("rack", config.rack);
+  if (!config.zone.empty()) add_string("zone", config.zone);
   add_string("host", config.host);
   add_string("address", config.address);
   if (config.listen_address != config.address) add_string("listen_address", config.listen_address);

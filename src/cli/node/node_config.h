@@ -54,6 +54,8 @@ struct NodeConfig {
   bool encryption = true;
   std::string name;
   std::string rack;
+  // Empty if the key is absent.
+  std::string zone;
   std::string host;
   Address address;
   Address listen_address;

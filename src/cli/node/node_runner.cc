@@ -137,6 +137,7 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
                                            bool format_empty_disks) {
   ChunkserverOptions options = {.name = config.name,
                                 .rack = config.rack,
+                                .zone = config.zone,
                                 .host = config.host,
                                 .address = config.address,
                                 .listen_address = config.listen_address,

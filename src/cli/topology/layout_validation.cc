@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "cli/node/zone_layout.h"
 #include "common/status.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "paxos/core/membership.h"
 
 namespace rackfs {
@@ -36,6 +38,24 @@ absl::Status ValidateMasters(const std::vector<NodeConfig>& nodes) {
         position->second, node.name, node.host);
   }
   return paxos::GetMemberRacks(masters).Validate();
+}
+
+absl::Status ValidateZones(const std::vector<NodeConfig>& nodes, bool is_new_cluster,
+                           std::vector<std::string>& warnings) {
+  const size_t zone_count = CountZones(nodes);
+  const auto node = std::ranges::find(nodes, std::string(), &NodeConfig::zone);
+  if (zone_count > 0 && node != nodes.end()) {
+    return MakeLayoutError("rack %s has no zone; name a zone for every rack, or for none",
+                           node->rack);
+  }
+  const std::optional<std::string> risk = DescribeZoneRisk(nodes);
+  if (!risk) return absl::OkStatus();
+  // A running cluster can move its masters only one at a time.
+  if (is_new_cluster && RedundancyPolicy::CanTolerateZoneOutage(zone_count)) {
+    return absl::InvalidArgumentError(*risk);
+  }
+  warnings.push_back(*risk);
+  return absl::OkStatus();
 }
 
 absl::Status ValidateAddresses(const std::vector<NodeConfig>& nodes) {
@@ -102,7 +122,7 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
   for (const NodeConfig& node : nodes) {
     if (node.role == NodeRole::kChunkserver) racks.insert(node.rack);
   }
-  if (racks.size() < kReplicaCount) {
+  if (!kStandardRedundancy.HasEnoughRacks(racks.size())) {
     return MakeLayoutError("every chunk is stored in 3 racks, but chunkservers are in only %d",
                            racks.size());
   }
@@ -115,10 +135,11 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
   }
 
   std::vector<std::string> warnings;
+  RETURN_IF_ERROR(ValidateZones(nodes, previous_nodes.empty(), warnings));
   if (const auto risk = paxos::GetMemberRacks(first_node.masters).DescribeOutageRisk()) {
     warnings.push_back(*risk);
   }
-  if (racks.size() == kReplicaCount) {
+  if (!kStandardRedundancy.HasSpareRack(racks.size())) {
     warnings.emplace_back(
         "with chunkservers in only 3 racks, the loss of one stops writes and repair");
   }

@@ -128,6 +128,7 @@ class TopologyReader {
   absl::Status ReadRack(ConfigFile& table) {
     const std::string rack = ReadIdentifier(table, "name");
     ReserveName(table, "name", rack);
+    ReadZone(table, rack);
     const SettingValues settings = ReadBandwidths(table, common_config_.settings);
     for (const std::string& text : table.GetStrings("hosts")) {
       const std::string host = NormalizeHost(text);
@@ -144,6 +145,12 @@ class TopologyReader {
       hosts_by_rack_[rack].push_back(host);
     }
     return table.Validate();
+  }
+
+  void ReadZone(ConfigFile& table, const std::string& rack) {
+    const std::string zone = table.HasKey("zone") ? ReadIdentifier(table, "zone") : "";
+    if (!zone.empty() && zones_.insert(zone).second) ReserveName(table, "zone", zone);
+    zones_by_rack_[rack] = zone;
   }
 
   absl::Status ReadHosts(ConfigFile& table) {
@@ -209,10 +216,11 @@ class TopologyReader {
     return hosts;
   }
 
-  // Commands such as `drain` take the name of either a rack or a server.
+  // Commands such as `drain` take the name of a zone, a rack or a server.
   void ReserveName(ConfigFile& table, const std::string& key, const std::string& name) {
     if (names_.insert(absl::AsciiStrToLower(name)).second) return;
-    table.RejectValue(key, "another rack, master or chunkserver has the name " + name);
+    table.RejectValue(key, absl::StrCat("another ", zones_.empty() ? "" : "zone, ",
+                                        "rack, master or chunkserver has the name ", name));
   }
 
   static void ReserveDirectory(ConfigFile& table, const std::string& key,
@@ -256,6 +264,7 @@ class TopologyReader {
     node.role = role;
     node.name = name;
     node.rack = host.rack;
+    node.zone = zones_by_rack_.at(host.rack);
     node.host = host_name;
     node.address = FormatAddress(host_name, port);
     node.listen_address = FormatAddress(SelectListenHost(host_name), port);
@@ -281,6 +290,8 @@ class TopologyReader {
   std::optional<std::string> listen_host_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, std::vector<std::string>> hosts_by_rack_;
+  std::map<std::string, std::string> zones_by_rack_;
+  std::set<std::string> zones_;
   std::set<std::string> names_;
   std::vector<Member> masters_;
   std::vector<NodeConfig> nodes_;

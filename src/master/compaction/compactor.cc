@@ -25,9 +25,7 @@ constexpr uint64_t kSalvageSpaceDivisor = 100;
 // Keeps the search of a large namespace at a few percent of the event loop.
 constexpr Duration kPausePerSlice = 10ms;
 
-bool IsClusterFull(const DiskCatalog& catalog) {
-  return !kStandardRedundancy.HasEnoughRacks(catalog.GetWritableRacks().size());
-}
+bool IsClusterFull(const DiskCatalog& catalog) { return !catalog.AcceptsNewChunks(); }
 
 // True unless all extents of sparse chunks can be copied before the first of those chunks is freed.
 // Their size is at most that of the unreferenced bytes.

@@ -18,6 +18,9 @@ void ControlSettings::Register(SettingsRegistry& registry) {
   registry.AddDuration("liveness.mass_silence_hold", &mass_silence_hold,
                        "Time, after liveness.dead_timeout, for which mass silence restricts "
                        "repair.");
+  registry.AddDuration(
+      "liveness.zone_timeout", &zone_timeout,
+      "Replaces liveness.dead_timeout for the chunkservers of a zone that is down.");
   registry.AddCount("placement.scatter_width", &scatter_width, 0, 1'000'000,
                     "Approximate number of disks with which one disk shares chunks. A higher value "
                     "speeds up repair; a lower one makes loss from simultaneous failures rarer. "

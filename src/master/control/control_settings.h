@@ -17,6 +17,7 @@ struct ControlSettings {
   Duration dead_replica_retention = 24h;
   double mass_silence_fraction = 0.25;
   Duration mass_silence_hold = 30min;
+  Duration zone_timeout = 24h;
   uint64_t scatter_width = 0;
   Duration deletion_delay = 15min;
   Duration scrub_period = 7 * 24h;

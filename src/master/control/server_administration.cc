@@ -27,7 +27,9 @@ absl::StatusOr<std::vector<ServerIndex>> ResolveServers(const ServerTable& serve
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
-    if (server.rack == target) rack_servers.push_back(index);
+    if (server.rack == target || (!server.zone.empty() && server.zone == target)) {
+      rack_servers.push_back(index);
+    }
     if (server.name == target || server.host == target || server.address == target) {
       named_servers.push_back(index);
     }

@@ -196,6 +196,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
     if (rack == nullptr) {
       rack = status.add_racks();
       rack->set_name(server.rack);
+      rack->set_zone(server.zone);
       rack->set_is_draining(true);
     }
     if (monitor.IsInMaintenance(server)) {
@@ -223,6 +224,11 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
             has_lower_name);
   status.mutable_chunks()->set_pending_deletions(pending_deletion_count);
   status.set_writable_racks(context.GetCatalog().GetWritableRacks().size());
+  status.set_has_too_few_zones(!RedundancyPolicy::HasEnoughZones(
+      context.GetCatalog().GetWritableZoneCount(), context.GetCatalog().GetZoneCount()));
+  for (const std::string& zone : monitor.GetZoneOutages().GetDownZones()) {
+    status.mutable_repair()->add_down_zones(zone);
+  }
   status.set_available_file_bytes(ComputeAvailableFileBytes(context));
   status.set_observation_age_ms(ToMilliseconds(context.liveness.GetObservationAge(
       [&](ServerIndex index) { return monitor.IsLive(index); })));
@@ -258,6 +264,8 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             status.repair().remaining_bytes());
   set_gauge("repair_held", "1 while mass silence restricts repair",
             status.repair().is_held() ? 1 : 0);
+  set_gauge("down_zones", "Zones that are down, and whose replicas are not replaced yet",
+            status.repair().down_zones_size());
   set_gauge("frozen", "1 while a rollback of the masters blocks changes",
             status.freeze_reason().empty() ? 0 : 1);
   set_gauge("awaiting_server_quorum", "1 while too few chunkservers have confirmed the masters",

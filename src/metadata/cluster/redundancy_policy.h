@@ -43,6 +43,7 @@ class CopySpread {
 
   size_t GetRackCount() const { return domains_.size(); }
   size_t GetZoneCount() const { return zone_count_; }
+  bool SharesZone() const { return zone_count_ < domains_.size(); }
 
  private:
   absl::InlinedVector<FailureDomain, kReplicaCount + 1> domains_;
@@ -50,7 +51,8 @@ class CopySpread {
 };
 
 // Decides how many copies a chunk needs, in which failure domains, and how many more failures it
-// tolerates. Each copy needs a rack of its own. Performs no I/O.
+// tolerates. Each copy needs a rack of its own, and gets a zone of its own if one is writable.
+// Performs no I/O.
 class RedundancyPolicy {
  public:
   explicit constexpr RedundancyPolicy(size_t copy_count) : copy_count_(copy_count) {}
@@ -71,6 +73,21 @@ class RedundancyPolicy {
   static int CountToleratedFailures(const CopySpread& spread) {
     return static_cast<int>(spread.GetRackCount()) - 1;
   }
+
+  // True if a chunk with `spread` may get a copy in `domain`. `requires_new_zone` holds if a zone
+  // without a copy can receive it.
+  static bool AllowsCopy(const CopySpread& spread, FailureDomain domain, bool requires_new_zone) {
+    return !spread.HasRack(domain.rack) &&
+           !(requires_new_zone && spread.HasZone(domain.GetZoneKey()));
+  }
+
+  // True if a new chunk may be in `used_count` zones of a cluster that has `zone_count`.
+  static bool HasEnoughZones(size_t used_count, size_t zone_count) {
+    return used_count >= 2 || !CanTolerateZoneOutage(zone_count);
+  }
+
+  // With fewer zones, one of them has at least half of the masters.
+  static bool CanTolerateZoneOutage(size_t zone_count) { return zone_count >= 3; }
 
  private:
   size_t copy_count_;

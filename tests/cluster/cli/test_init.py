@@ -46,6 +46,39 @@ def test_each_host_gets_its_nodes_and_a_private_key(tmp_path):
             if b"secret" in content} == {0o600}
 
 
+def add_zones(zones):
+    text = EXAMPLE
+    for number, zone in enumerate(zones, start=1):
+        text = text.replace(f'name = "rack{number}",', f'name = "rack{number}", zone = "{zone}",')
+    return text
+
+
+@pytest.mark.parametrize("zones, has_warning", [("abcab", False), ("abcaa", True)])
+def test_zones_can_be_added_to_a_cluster(tmp_path, zones, has_warning):
+    get_changes(tmp_path, EXAMPLE)
+
+    result = run_init(tmp_path, add_zones(zones))
+
+    assert result.returncode == 0
+    assert (b"zone a has 3 of the 5 masters" in result.stdout + result.stderr) == has_warning
+    config = tomllib.loads((tmp_path / "output/hosts/store32/store32.toml").read_text())
+    assert config["zone"] == "c"
+
+
+@pytest.mark.parametrize("zones, expected_text", [
+    ("abcaa", "zone a has 3 of the 5 masters"),
+    ("abca", "rack rack5 has no zone"),
+    ([*"abca", "rack1"], "has the name rack1"),
+    ([*"abca", ""], "expected 1 to 128 letters"),
+])
+def test_invalid_zones_create_nothing(tmp_path, zones, expected_text):
+    result = run_init(tmp_path, add_zones(zones))
+
+    assert result.returncode != 0
+    assert expected_text in result.stderr.decode()
+    assert not read_files(tmp_path)
+
+
 def test_prometheus_targets_name_the_host_of_every_node(tmp_path):
     get_changes(tmp_path, EXAMPLE)
 

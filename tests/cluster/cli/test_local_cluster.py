@@ -33,6 +33,7 @@ def test_default_cluster_has_five_racks(cluster):
     ("--masters=2", "3 to 9"),
     ("--masters=10", "3 to 9"),
     ("--racks=100000", "1000"),
+    ("--zones=6", "one of the 5 racks"),
     ("--chunk-size=4KiB", "1MiB"),
     ("--set=scrub.perod=1d", "scrub.perod"),
     ("--set=network.host_bandwidth=100mb/s", "ambiguous"),

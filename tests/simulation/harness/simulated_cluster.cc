@@ -26,8 +26,11 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions option
   }
   for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
     for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {
-      AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), GetRackName(rack_index),
-              /*is_master=*/false);
+      ServerNode& node =
+          AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), GetRackName(rack_index),
+                  /*is_master=*/false);
+      if (options_.zone_count == 0) continue;
+      node.zone = absl::StrFormat("zone%d", rack_index % options_.zone_count);
     }
   }
   for (ServerNode& node : nodes_) StartNode(node);
@@ -176,6 +179,7 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
 Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
   const ChunkserverOptions options{.name = node.GetName(),
                                    .rack = node.host->GetRack(),
+                                   .zone = node.zone,
                                    .host = node.GetName(),
                                    .address = GetAddress(node),
                                    .cluster_id = kClusterId,

@@ -22,6 +22,8 @@ struct SimulatedClusterOptions {
   size_t rack_count = 5;
   size_t chunkservers_per_rack = 2;
   size_t disks_per_chunkserver = 1;
+  // Unless this is zero, the chunkservers of rack N are in zone N % zone_count.
+  size_t zone_count = 0;
   bool use_encryption = true;
   BandwidthSettings bandwidth;
   // Replaces `bandwidth` for these chunkservers. The last server of a rack determines its uplink.
@@ -56,6 +58,8 @@ struct ServerNode {
   // Set for a master that has been replaced. It never starts again.
   bool is_retired = false;
   SimulatedHost* host = nullptr;
+  // Of a chunkserver, from its next start on.
+  std::string zone;
   std::vector<std::string> disk_directories;
   std::vector<SimulatedDisk*> disks;
   // The latest process, and its master if that has started.

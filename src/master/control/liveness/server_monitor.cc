@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include "common/coverage_probe.h"
@@ -64,6 +65,7 @@ ServerMonitor::ServerMonitor(LeaderContext& context, RollbackDetector& rollback_
       rollback_detector_(rollback_detector),
       callbacks_(std::move(callbacks)),
       registrar_(context, rollback_detector),
+      zone_outages_(context.settings),
       death_queue_(context, kMaxConcurrentCommands,
                    [this](ServerIndex server) { return DeclareDeath(server); }),
       seal_queue_(context, kMaxConcurrentCommands,
@@ -109,6 +111,7 @@ Task<> ServerMonitor::RefreshContinuously() {
 
 Task<> ServerMonitor::RefreshAllServers() {
   // Precedes the deaths that this refresh may declare.
+  UpdateZoneOutages();
   UpdateRepairHold();
   UpdateUnreliableDrain();
   host_server_counts_.assign(context_.GetServers().GetHostCount(), 0);
@@ -239,6 +242,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   const size_t open_chunk_count = context_.GetChunks().GetInventory(disk_index).open_slots.size();
 
   DiskView view = {.rack = record.rack_index, .server = disk.server_index};
+  if (!record.zone.empty()) view.zone = record.zone_index;
   if (record.host_index < host_server_counts_.size()) {
     view.host_server_count = std::max(1U, host_server_counts_[record.host_index]);
   }
@@ -346,6 +350,11 @@ Duration ServerMonitor::GetOutageTime(ServerIndex server_index) const {
   return silence + context_.liveness.GetCarriedOutageTime(server_index);
 }
 
+bool ServerMonitor::IsDeathDeferred(ServerIndex server_index) const {
+  return IsInMaintenance(context_.GetServers().GetServer(server_index)) ||
+         zone_outages_.IsDeathDeferred(server_index);
+}
+
 bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
   // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
@@ -353,7 +362,7 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
                        servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
   // Dead servers do not vote, so deaths would turn the servers that have reported into a quorum.
   return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
-         !IsInMaintenance(server) && context_.master.GetRestoreEvidence().has_quorum_reported;
+         !IsDeathDeferred(server_index) && context_.master.GetRestoreEvidence().has_quorum_reported;
 }
 
 bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
@@ -362,7 +371,7 @@ bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {
     return false;
   }
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
-  return !server.is_dead && !server.is_removed && !IsInMaintenance(server);
+  return !server.is_dead && !server.is_removed && !IsDeathDeferred(server_index);
 }
 
 Task<absl::Status> ServerMonitor::DeclareDeath(ServerIndex server_index) {
@@ -387,6 +396,16 @@ Task<absl::Status> ServerMonitor::SealOpenChunks(DiskIndex disk_index) {
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
+void ServerMonitor::UpdateZoneOutages() {
+  const std::vector<std::string> previous_zones = zone_outages_.GetDownZones();
+  zone_outages_.UpdateZones(context_.GetServers(), context_.GetTime(), [&](ServerIndex index) {
+    return context_.liveness.GetLocalSilence(index);
+  });
+  if (zone_outages_.GetDownZones() == previous_zones) return;
+  spdlog::warn("the zones that are down have changed: zones=[{}]",
+               absl::StrJoin(zone_outages_.GetDownZones(), ", "));
+}
+
 void ServerMonitor::UpdateRepairHold() {
   const ControlSettings& settings = context_.settings;
   size_t silent_count = 0;
@@ -394,7 +413,8 @@ void ServerMonitor::UpdateRepairHold() {
       IsMassFault(context_.GetServers(), settings.mass_silence_fraction, [&](ServerIndex index) {
         // The hold follows from the silences alone, so a new leader continues it.
         const Duration silence = context_.liveness.GetLocalSilence(index);
-        const bool is_silent = silence >= settings.GetSuspectTimeout() &&
+        const bool is_silent = !zone_outages_.IsDeathDeferred(index) &&
+                               silence >= settings.GetSuspectTimeout() &&
                                silence <= settings.dead_timeout + settings.mass_silence_hold;
         silent_count += is_silent ? 1 : 0;
         return is_silent;

@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/liveness/server_registrar.h"
+#include "master/control/liveness/zone_outages.h"
 #include "proto/administration.pb.h"
 
 namespace rackfs {
@@ -38,6 +39,8 @@ class ServerMonitor {
 
   // True while mass silence restricts repair to last replicas.
   bool IsRepairHeld() const { return is_repair_held_; }
+
+  const ZoneOutages& GetZoneOutages() const { return zone_outages_; }
 
   // True if a server will be dead within kDeathSpread unless it is heard.
   bool IsDeathPending() const { return !dying_servers_.empty(); }
@@ -93,10 +96,12 @@ class ServerMonitor {
   Duration GetConfirmedSilence(ServerIndex server_index) const;
   // The confirmed silence and, once that makes the server suspect, its carried outage time.
   Duration GetOutageTime(ServerIndex server_index) const;
+  bool IsDeathDeferred(ServerIndex server_index) const;
   bool IsDeathDue(ServerIndex server_index) const;
   bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
+  void UpdateZoneOutages();
   void UpdateRepairHold();
   void UpdateUnreliableDrain();
   void UpdateTraffic();
@@ -105,6 +110,7 @@ class ServerMonitor {
   RollbackDetector& rollback_detector_;
   const Callbacks callbacks_;
   ServerRegistrar registrar_;
+  ZoneOutages zone_outages_;
   WorkQueue<ServerIndex> death_queue_;
   WorkQueue<DiskIndex> seal_queue_;
   ConditionVariable change_;

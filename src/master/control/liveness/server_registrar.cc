@@ -166,6 +166,8 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   }
   proto::ClusterCommand command = BuildRegisterCommand(registration);
   proto::RegisterServer& server = *command.mutable_register_server();
+  // After the raise to level 4, the periodic probe of each server records its zone.
+  if (context_.GetState().HasFeatureLevel(kFeatureLevel4)) server.set_zone(registration.zone());
   const absl::Status refusal = RemoveRefusedDisks(server);
   if (refusal.ok()) {
     examinations_.erase(boot);
@@ -175,9 +177,10 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
   }
   const std::optional<ServerIndex> server_index = context_.GetServers().FindServer(name);
   // A known server is registered even without disks, which releases its previous ones.
-  const bool is_change = server_index
-                             ? !MatchesRegistration(context_.GetServers(), *server_index, server)
-                             : refusal.ok() || !server.disks().empty();
+  const bool is_change =
+      server_index ? !MatchesRegistration(context_.GetServers(), *server_index, server) ||
+                         context_.GetServers().GetServer(*server_index).zone != server.zone()
+                   : refusal.ok() || !server.disks().empty();
   if (!is_change || !context_.GetState().ValidateRegistration(server).ok()) {
     co_return absl::OkStatus();
   }

@@ -47,6 +47,16 @@ bool DiskCatalog::HasDestination(std::span<const DiskIndex> kept_disks) const {
                               [&](RackIndex rack) { return spread.HasRack(rack); });
 }
 
+bool DiskCatalog::HasUnusedZone(const CopySpread& spread) const {
+  return !std::ranges::all_of(writable_zones_,
+                              [&](const auto& zone) { return spread.HasZone(zone.first); });
+}
+
+bool DiskCatalog::AcceptsNewChunks() const {
+  return kStandardRedundancy.HasEnoughRacks(writable_racks_.size()) &&
+         RedundancyPolicy::HasEnoughZones(GetWritableZoneCount(), GetZoneCount());
+}
+
 BandwidthSettings DiskCatalog::GetBandwidths(DiskIndex index) const {
   const DiskView& view = disks_[index];
   BandwidthSettings bandwidths = view.reported_bandwidths.value_or(default_bandwidths_);
@@ -83,7 +93,19 @@ void DiskCatalog::IndexDisk(DiskIndex index, int sign) {
     count_disk(rack.disk_with_space_count, rack_with_space_count_);
   }
 
+  const auto count_in_zone = [&](ZoneDiskCounts& counts) {
+    const uint64_t zone_key = view.GetDomain().GetZoneKey();
+    counts[zone_key] += sign;
+    if (counts[zone_key] == 0) counts.erase(zone_key);
+  };
+  if (view.zone && !view.is_draining && view.condition != DiskCondition::kExpired) {
+    count_in_zone(named_zones_);
+  }
+  if (view.IsInService()) count_in_zone(zones_in_service_);
+  if (view.IsMember() && !view.is_full) count_in_zone(zones_with_space_);
+
   if (!view.IsWritable()) return;
+  count_in_zone(writable_zones_);
   SetSortedMembership(writable_disks_, index, sign > 0);
   SetSortedMembership(rack.writable_disks, index, sign > 0);
   SetSortedMembership(writable_racks_, view.rack, !rack.writable_disks.empty());

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "common/settings.h"
@@ -30,6 +31,7 @@ enum class DiskCondition : uint8_t {
 // What the leader currently believes about one disk.
 struct DiskView {
   RackIndex rack = 0;
+  std::optional<ZoneIndex> zone;
   ServerIndex server = 0;
   // The servers that split the bandwidth of this server's host.
   uint32_t host_server_count = 1;
@@ -66,7 +68,7 @@ struct DiskView {
   // The rate of background transfers, seeks included. Zero if it has not been reported.
   uint64_t transfer_bandwidth = 0;
 
-  FailureDomain GetDomain() const { return {rack}; }
+  FailureDomain GetDomain() const { return {rack, zone}; }
   bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
   bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }
@@ -81,7 +83,7 @@ struct DiskView {
     return condition == other.condition && is_reachable == other.is_reachable &&
            is_source_only == other.is_source_only && is_draining == other.is_draining &&
            is_evacuated == other.is_evacuated && is_reconciling == other.is_reconciling &&
-           rack == other.rack;
+           rack == other.rack && zone == other.zone;
   }
 };
 
@@ -114,6 +116,10 @@ class DiskCatalog {
   }
   // True if a writable disk can receive another copy of a chunk that is on `kept_disks`.
   bool HasDestination(std::span<const DiskIndex> kept_disks) const;
+  // True if a zone outside `spread` has a writable disk.
+  bool HasUnusedZone(const CopySpread& spread) const;
+  // True if enough racks and zones are writable for a new chunk.
+  bool AcceptsNewChunks() const;
 
   // Returns the bandwidth of the disk, its server's share of the host link, and the lowest
   // bandwidth that a server reports for the uplink of its rack.
@@ -132,6 +138,13 @@ class DiskCatalog {
   // The racks that would be writable if every suspect or overdue disk were healthy.
   size_t GetRackWithSpaceCount() const { return rack_with_space_count_; }
 
+  // The named zones with a disk that is neither draining nor expired.
+  size_t GetZoneCount() const { return named_zones_.size(); }
+  // These three correspond to the counts of racks. A rack without a zone counts as one.
+  size_t GetWritableZoneCount() const { return writable_zones_.size(); }
+  size_t GetZoneInServiceCount() const { return zones_in_service_.size(); }
+  size_t GetZoneWithSpaceCount() const { return zones_with_space_.size(); }
+
   // The largest capacity, but at most four times the mean.
   uint64_t GetReferenceCapacity() const;
 
@@ -139,6 +152,9 @@ class DiskCatalog {
   uint64_t GetVersion() const { return version_; }
 
  private:
+  // Maps FailureDomain::GetZoneKey() to a number of disks, which is not zero.
+  using ZoneDiskCounts = absl::btree_map<uint64_t, size_t>;
+
   struct Rack {
     std::vector<DiskIndex> writable_disks;
     size_t disk_in_service_count = 0;
@@ -156,6 +172,10 @@ class DiskCatalog {
   std::vector<Rack> racks_;
   std::vector<DiskIndex> writable_disks_;
   std::vector<RackIndex> writable_racks_;
+  ZoneDiskCounts named_zones_;
+  ZoneDiskCounts writable_zones_;
+  ZoneDiskCounts zones_in_service_;
+  ZoneDiskCounts zones_with_space_;
   size_t rack_in_service_count_ = 0;
   size_t rack_with_space_count_ = 0;
   uint64_t total_capacity_bytes_ = 0;

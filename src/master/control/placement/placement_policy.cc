@@ -61,6 +61,7 @@ uint64_t PlacementPolicy::GetScatterWidth() const {
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     std::span<const DiskIndex> avoided_disks, std::optional<RackIndex> writer_rack) {
   RETURN_IF_ERROR(CheckWritableRacks());
+  if (!catalog_.AcceptsNewChunks()) return MakeZoneError();
   const auto is_idle = [&](DiskIndex disk) {
     const DiskView& view = catalog_.GetDisk(disk);
     return view.mean_wait <= options_.acceptable_wait && view.open_chunk_count == 0;
@@ -84,8 +85,10 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
     if (disks.empty() || (!copyset.empty() && get_load(copyset) < get_load(disks)))
       disks = std::move(copyset);
   }
-  AddDisksFromOtherRacks(random_(), avoided_disks, kStandardRedundancy.GetCopyCount(), disks);
-  AddDisksFromOtherRacks(random_(), {}, kStandardRedundancy.GetCopyCount(), disks);
+  CompletePlacement(avoided_disks, disks);
+  CompletePlacement({}, disks);
+  // While its zone is being changed, one rack can supply two of the writable zones.
+  if (!kStandardRedundancy.HasEnoughRacks(disks.size())) return MakeZoneError();
 
   Placement placement = {disks[0], disks[1], disks[2]};
   std::ranges::shuffle(placement, random_);
@@ -94,12 +97,27 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
   return placement;
 }
 
-DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count) const {
+DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count,
+                                          bool ignores_zones) const {
+  const CopySpread spread = catalog_.GetSpread(kept_disks);
+  // If every writable zone has a replica, one whose replica is overdue counts as unused.
+  CopySpread zone_spread;
+  const bool has_unused_zone = catalog_.HasUnusedZone(spread);
+  for (const DiskIndex disk : kept_disks) {
+    const DiskView& view = catalog_.GetDisk(disk);
+    if (has_unused_zone || view.condition < DiskCondition::kOverdue) {
+      zone_spread.AddCopy(view.GetDomain());
+    }
+  }
+  const bool requires_new_zone = !ignores_zones && catalog_.HasUnusedZone(zone_spread);
+  const auto is_allowed = [&](FailureDomain domain) {
+    return !spread.HasRack(domain.rack) &&
+           RedundancyPolicy::AllowsCopy(zone_spread, domain, requires_new_zone);
+  };
   DiskList substitutes;
   if (catalog_.GetDiskCount() <= kMaxUnrestrictedDiskCount) {
-    const CopySpread spread = catalog_.GetSpread(kept_disks);
     for (const DiskIndex disk : catalog_.GetWritableDisks()) {
-      if (!spread.HasRack(catalog_.GetDisk(disk).rack)) substitutes.push_back(disk);
+      if (is_allowed(catalog_.GetDisk(disk).GetDomain())) substitutes.push_back(disk);
     }
     return substitutes;
   }
@@ -107,7 +125,8 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max
   uint64_t key = 0;
   for (const DiskIndex disk : kept_disks) key += CombineKeys(disk, 1);
   for (size_t index = 0; index < max_count; ++index) {
-    const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, index), kept_disks);
+    const std::optional<DiskIndex> peer =
+        FindPeer(CombineKeys(key, index), spread, requires_new_zone);
     if (peer && catalog_.GetDisk(*peer).IsWritable() && !ContainsDisk(substitutes, *peer)) {
       substitutes.push_back(*peer);
     }
@@ -115,7 +134,7 @@ DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max
   if (!substitutes.empty()) return substitutes;
 
   DiskList disks = kept_disks;
-  AddDisksFromOtherRacks(key, {}, kept_disks.size() + max_count, disks);
+  AddDisksFromOtherRacks(key, {}, kept_disks.size() + max_count, is_allowed, disks);
   return {disks.begin() + kept_disks.size(), disks.end()};
 }
 
@@ -151,20 +170,23 @@ std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex
       CombineKeys(anchor, random_() % (GetScatterWidth() / kPeersPerAnchoredCopyset));
   DiskList disks = {anchor};
   while (disks.size() < kStandardRedundancy.GetCopyCount()) {
-    const std::optional<DiskIndex> peer = FindPeer(CombineKeys(key, disks.size()), disks);
+    const CopySpread spread = catalog_.GetSpread(disks);
+    const std::optional<DiskIndex> peer =
+        FindPeer(CombineKeys(key, disks.size()), spread, catalog_.HasUnusedZone(spread));
     if (!peer) return std::nullopt;
     disks.push_back(*peer);
   }
   return disks;
 }
 
-std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const DiskList& disks) const {
-  const CopySpread spread = catalog_.GetSpread(disks);
+std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const CopySpread& spread,
+                                                   bool requires_new_zone) const {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     key = CombineKeys(key, attempt);
     const DiskIndex peer = GetConsistentBucket(key, catalog_.GetDiskCount());
     const DiskView& view = catalog_.GetDisk(peer);
-    if (view.IsMember() && !spread.HasRack(view.rack) &&
+    if (view.IsMember() &&
+        RedundancyPolicy::AllowsCopy(spread, view.GetDomain(), requires_new_zone) &&
         PassesCapacityFilter(peer, CombineKeys(key, peer))) {
       return peer;
     }
@@ -173,7 +195,9 @@ std::optional<DiskIndex> PlacementPolicy::FindPeer(uint64_t key, const DiskList&
 }
 
 void PlacementPolicy::AddDisksFromOtherRacks(uint64_t key, std::span<const DiskIndex> avoided_disks,
-                                             size_t count, DiskList& disks) const {
+                                             size_t count,
+                                             absl::FunctionRef<bool(FailureDomain)> is_allowed,
+                                             DiskList& disks) const {
   const std::vector<RackIndex>& racks = catalog_.GetWritableRacks();
   CopySpread spread = catalog_.GetSpread(disks);
   for (size_t rack_offset = 0; rack_offset < racks.size() && disks.size() < count; ++rack_offset) {
@@ -183,12 +207,30 @@ void PlacementPolicy::AddDisksFromOtherRacks(uint64_t key, std::span<const DiskI
     const size_t first_index = CombineKeys(key, rack) % candidates.size();
     for (size_t offset = 0; offset < candidates.size(); ++offset) {
       const DiskIndex candidate = candidates[(first_index + offset) % candidates.size()];
+      if (!is_allowed(catalog_.GetDisk(candidate).GetDomain())) break;
       if (ContainsDisk(avoided_disks, candidate)) continue;
       disks.push_back(candidate);
       spread.AddCopy(catalog_.GetDisk(candidate).GetDomain());
       break;
     }
   }
+}
+
+void PlacementPolicy::CompletePlacement(std::span<const DiskIndex> avoided_disks, DiskList& disks) {
+  const auto is_in_new_zone = [&](FailureDomain domain) {
+    return RedundancyPolicy::AllowsCopy(catalog_.GetSpread(disks), domain,
+                                        /*requires_new_zone=*/true);
+  };
+  const auto leaves_enough_zones = [&](FailureDomain domain) {
+    CopySpread spread = catalog_.GetSpread(disks);
+    spread.AddCopy(domain);
+    return !kStandardRedundancy.IsSatisfied(spread) ||
+           RedundancyPolicy::HasEnoughZones(spread.GetZoneCount(), catalog_.GetZoneCount());
+  };
+  const uint64_t key = random_();
+  const size_t count = kStandardRedundancy.GetCopyCount();
+  AddDisksFromOtherRacks(key, avoided_disks, count, is_in_new_zone, disks);
+  AddDisksFromOtherRacks(key, avoided_disks, count, leaves_enough_zones, disks);
 }
 
 bool PlacementPolicy::PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const {
@@ -255,6 +297,20 @@ absl::Status PlacementPolicy::CheckWritableRacks() const {
                       ErrorReason::kNoSpace);
   }
   return WithReason(absl::UnavailableError("too few racks accept writes: " + counts),
+                    ErrorReason::kTooFewRacks);
+}
+
+absl::Status PlacementPolicy::MakeZoneError() const {
+  const size_t zone_count = catalog_.GetZoneCount();
+  const std::string counts =
+      absl::StrFormat("zones=%d writable_zones=%d live_zones=%d", zone_count,
+                      catalog_.GetWritableZoneCount(), catalog_.GetZoneInServiceCount());
+  if (RedundancyPolicy::HasEnoughZones(catalog_.GetZoneInServiceCount(), zone_count) &&
+      !RedundancyPolicy::HasEnoughZones(catalog_.GetZoneWithSpaceCount(), zone_count)) {
+    return WithReason(absl::ResourceExhaustedError("too few zones have free space: " + counts),
+                      ErrorReason::kNoSpace);
+  }
+  return WithReason(absl::UnavailableError("too few zones accept writes: " + counts),
                     ErrorReason::kTooFewRacks);
 }
 

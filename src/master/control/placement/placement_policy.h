@@ -6,6 +6,7 @@
 #include <random>
 #include <span>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "master/control/placement/disk_catalog.h"
@@ -52,21 +53,23 @@ class PlacementPolicy {
 
   uint64_t GetScatterWidth() const;
 
-  // Returns three writable disks in three racks. It uses `avoided_disks` only if
-  // it must. Returns Unavailable with kTooFewRacks or ResourceExhausted with kNoSpace. It prefers
-  // a copyset with a disk in `writer_rack`, which then comes first. The order is otherwise random.
+  // Returns three writable disks in three racks, and in as many zones as it can. It uses
+  // `avoided_disks` only if it must. Returns Unavailable with kTooFewRacks or ResourceExhausted
+  // with kNoSpace. It prefers a copyset with a disk in `writer_rack`, which then comes first. The
+  // order is otherwise random.
   absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
                                             std::optional<RackIndex> writer_rack = {});
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
-  // of a chunk. The result is empty only if no such disk exists.
+  // of a chunk. The result is empty only if no such disk exists. They are outside the zones of
+  // `kept_disks` if another zone is writable.
   DiskList FindSubstitutes(const DiskList& kept_disks) const {
-    return FindSubstitutes(kept_disks, options_.substitute_count);
+    return FindSubstitutes(kept_disks, options_.substitute_count, /*ignores_zones=*/false);
   }
 
   // The same, followed by further disks.
-  DiskList FindSubstituteCandidates(const DiskList& kept_disks) const {
-    return FindSubstitutes(kept_disks, options_.substitute_candidate_count);
+  DiskList FindSubstituteCandidates(const DiskList& kept_disks, bool ignores_zones = false) const {
+    return FindSubstitutes(kept_disks, options_.substitute_candidate_count, ignores_zones);
   }
 
   // Returns how many of the substitutes may share `byte_count` bytes of one copyset of `source`.
@@ -74,19 +77,23 @@ class PlacementPolicy {
   size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
 
  private:
-  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count) const;
+  DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count, bool ignores_zones) const;
   // Returns the best of `choice_count` usable copysets, or no disks if it finds none.
   DiskList ChooseCopyset(std::span<const DiskIndex> anchors,
                          std::span<const DiskIndex> avoided_disks);
   std::optional<DiskList> SampleCopyset(std::span<const DiskIndex> anchors);
 
-  // Returns the member that `key` selects outside the racks of `disks`, with a probability
+  // Returns the member that `key` selects as a further copy beside `spread`, with a probability
   // proportional to its capacity.
-  std::optional<DiskIndex> FindPeer(uint64_t key, const DiskList& disks) const;
+  std::optional<DiskIndex> FindPeer(uint64_t key, const CopySpread& spread,
+                                    bool requires_new_zone) const;
 
   // Appends writable disks from further racks, ignoring copysets, until there are `count`.
   void AddDisksFromOtherRacks(uint64_t key, std::span<const DiskIndex> avoided_disks, size_t count,
+                              absl::FunctionRef<bool(FailureDomain)> is_allowed,
                               DiskList& disks) const;
+  // Appends such disks to an incomplete placement, from further zones first.
+  void CompletePlacement(std::span<const DiskIndex> avoided_disks, DiskList& disks);
 
   bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
   // Returns true if one of `disks` is in `rack` and within `max_local_excess`.
@@ -94,6 +101,7 @@ class PlacementPolicy {
   double GetCost(const DiskList& disks) const;
   double GetLoad(const DiskList& disks) const;
   absl::Status CheckWritableRacks() const;
+  absl::Status MakeZoneError() const;
 
   const DiskCatalog& catalog_;
   const Options options_;

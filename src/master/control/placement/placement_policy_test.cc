@@ -48,6 +48,67 @@ TEST(PlacementPolicyTest, UsesThreeRacksAndOnlyWritableDisks) {
   }
 }
 
+// Twelve racks of four disks. Rack N is in zone N % 3.
+class ZonePlacementTest : public ::testing::Test {
+ protected:
+  ZonePlacementTest() {
+    for (const ZoneIndex zone : {0, 1, 2})
+      ChangeZone(zone, [&](DiskView& view) { view.zone = zone; });
+  }
+
+  DiskList ListDisks(ZoneIndex zone) {
+    DiskList disks;
+    for (DiskIndex disk = 0; disk < model_.GetCatalog().GetDiskCount(); ++disk) {
+      if (model_.GetCatalog().GetDisk(disk).rack % 3 == zone) disks.push_back(disk);
+    }
+    return disks;
+  }
+
+  void ChangeZone(ZoneIndex zone, const std::function<void(DiskView&)>& change) {
+    for (const DiskIndex disk : ListDisks(zone)) ChangeDisk(model_, disk, change);
+  }
+
+  std::set<size_t> SampleZoneCounts(const DiskList& avoided_disks = {}) {
+    std::set<size_t> zone_counts;
+    for (int count = 0; count < 200; ++count) {
+      const CopySpread spread = model_.GetCatalog().GetSpread(
+          model_.GetPlacement().ChoosePlacement(avoided_disks).value());
+      EXPECT_EQ(spread.GetRackCount(), 3);
+      zone_counts.insert(spread.GetZoneCount());
+    }
+    return zone_counts;
+  }
+
+  ClusterModel model_{{.rack_sizes = {4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4}}};
+};
+
+TEST_F(ZonePlacementTest, UsesEveryWritableZoneAndRefusesASingleOne) {
+  EXPECT_THAT(SampleZoneCounts(), ElementsAre(3));
+  ChangeZone(2, [](DiskView& view) { view.is_full = true; });
+  EXPECT_THAT(SampleZoneCounts(), ElementsAre(2));
+  ChangeZone(1, [](DiskView& view) { view.condition = DiskCondition::kOverdue; });
+  EXPECT_EQ(GetReason(model_.GetPlacement().ChoosePlacement({}).status()),
+            ErrorReason::kTooFewRacks);
+  ChangeZone(1, [](DiskView& view) { view.is_full = true; });
+  EXPECT_EQ(GetReason(model_.GetPlacement().ChoosePlacement({}).status()), ErrorReason::kNoSpace);
+}
+
+TEST_F(ZonePlacementTest, WriterCanAvoidOneZoneButNotTwo) {
+  DiskList avoided_disks = ListDisks(2);
+  EXPECT_THAT(SampleZoneCounts(avoided_disks), ElementsAre(2));
+  for (const DiskIndex disk : ListDisks(1)) avoided_disks.push_back(disk);
+  EXPECT_THAT(SampleZoneCounts(avoided_disks), ElementsAre(2));
+}
+
+TEST_F(ZonePlacementTest, SubstitutesAreInTheUnusedZoneWhileThatIsWritable) {
+  const DiskList kept_disks = {ListDisks(0).front(), ListDisks(1).front()};
+  const DiskList candidates = model_.GetPlacement().FindSubstituteCandidates(kept_disks);
+  EXPECT_THAT(candidates, Not(IsEmpty()));
+  EXPECT_THAT(candidates, ::testing::IsSubsetOf(ListDisks(2)));
+  ChangeZone(2, [](DiskView& view) { view.is_full = true; });
+  EXPECT_THAT(model_.GetPlacement().FindSubstitutes(kept_disks), Not(IsEmpty()));
+}
+
 TEST(PlacementPolicyTest, DistinguishesTooFewRacksFromFullDisks) {
   ClusterModel model({.rack_sizes = {2, 2, 1}});
   ChangeDisk(model, 4, [](DiskView& view) { view.is_full = true; });

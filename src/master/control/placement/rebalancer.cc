@@ -35,6 +35,8 @@ Task<> Rebalancer::Run() {
       imbalanced_round_count = 0;
       continue;
     }
+    co_await zone_spreader_.RequestMoves(kMaxMoveCount / 2);
+    if (!context_.IsActive()) break;
     ComputeBalances();
     const bool is_imbalanced = std::ranges::any_of(balances_, [](const Balance& balance) {
       return std::abs(balance.excess_bytes) > balance.tolerance_bytes;
@@ -143,9 +145,17 @@ std::optional<DiskIndex> Rebalancer::StartMigration(DiskIndex source) {
     return std::nullopt;
   }
 
+  // The trim would remove a copy that leaves the chunk in fewer zones.
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const CopySpread spread = catalog.GetSpread(kept_disks);
+  const bool requires_new_zone = !spread.HasZone(catalog.GetDisk(source).GetDomain().GetZoneKey());
   std::optional<DiskIndex> destination;
   for (const DiskIndex candidate : placement_.FindSubstitutes(kept_disks)) {
-    if (candidate >= balances_.size() || migrations_.contains(candidate)) continue;
+    if (candidate >= balances_.size() || migrations_.contains(candidate) ||
+        !RedundancyPolicy::AllowsCopy(spread, catalog.GetDisk(candidate).GetDomain(),
+                                      requires_new_zone)) {
+      continue;
+    }
     const Balance& balance = balances_[candidate];
     const bool is_needed = source_balance.excess_bytes > source_balance.tolerance_bytes / 2 ||
                            balance.excess_bytes < -balance.tolerance_bytes / 2;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "master/control/placement/placement_policy.h"
+#include "master/control/placement/zone_spreader.h"
 #include "master/control/repair/redundancy_tracker.h"
 
 namespace rackfs {
@@ -16,7 +17,11 @@ class Rebalancer {
  public:
   Rebalancer(LeaderContext& context, const PlacementPolicy& placement, const RepairQueue& queue,
              RedundancyTracker& tracker)
-      : context_(context), placement_(placement), queue_(queue), tracker_(tracker) {}
+      : context_(context),
+        placement_(placement),
+        queue_(queue),
+        tracker_(tracker),
+        zone_spreader_(context, placement, tracker) {}
 
   Task<> Run();
 
@@ -57,6 +62,7 @@ class Rebalancer {
   const PlacementPolicy& placement_;
   const RepairQueue& queue_;
   RedundancyTracker& tracker_;
+  ZoneSpreader zone_spreader_;
   std::vector<Balance> balances_;
   // By destination.
   std::map<DiskIndex, Migration> migrations_;

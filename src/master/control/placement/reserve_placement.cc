@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 namespace rackfs {
 
@@ -11,11 +12,15 @@ ReservePlacement FindReservePlacement(const DiskCatalog& catalog) {
   };
   ReservePlacement placement{.max_chunk_bytes = kMaxChunkBytes};
   CopySpread spread;
+  const auto get_rank = [&](DiskIndex disk) {
+    return std::pair(!spread.HasZone(catalog.GetDisk(disk).GetDomain().GetZoneKey()),
+                     get_share(disk));
+  };
   while (!kStandardRedundancy.IsSatisfied(spread)) {
     std::optional<DiskIndex> best_disk;
     for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
       if (catalog.GetDisk(disk).IsInService() && !spread.HasRack(catalog.GetDisk(disk).rack) &&
-          (!best_disk || get_share(disk) > get_share(*best_disk))) {
+          (!best_disk || get_rank(disk) > get_rank(*best_disk))) {
         best_disk = disk;
       }
     }

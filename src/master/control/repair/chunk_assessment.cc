@@ -49,7 +49,7 @@ class Assessor {
       if (disks_[replica.disk_index].is_flapping) move_to_end(replica.disk_index);
     }
     RepairRequest request = {.priority = RepairPriority::kTrim,
-                             .sources = SelectFirstOfEachRack(candidates),
+                             .sources = SelectIndependentDisks(candidates),
                              .needs_all_sources = true,
                              .expiry_count = history_.expiry_count};
     if (!HasAllCopies(request.sources)) return std::nullopt;
@@ -88,11 +88,17 @@ class Assessor {
     return !SelectGoodDisks(worst_condition).empty();
   }
 
-  DiskList SelectFirstOfEachRack(const DiskList& candidates) const {
+  // Returns the first candidate of each zone, followed by the first of each further rack.
+  DiskList SelectIndependentDisks(const DiskList& candidates) const {
     DiskList selection;
     CopySpread spread;
-    for (const DiskIndex disk : candidates) {
-      if (spread.AddCopy(disks_[disk].GetDomain())) selection.push_back(disk);
+    for (const bool requires_new_zone : {true, false}) {
+      for (const DiskIndex disk : candidates) {
+        const FailureDomain domain = disks_[disk].GetDomain();
+        if (!RedundancyPolicy::AllowsCopy(spread, domain, requires_new_zone)) continue;
+        spread.AddCopy(domain);
+        selection.push_back(disk);
+      }
     }
     return selection;
   }

@@ -12,6 +12,7 @@ bool DiskScanner::ExamineDisk(DiskIndex disk, bool has_backoffs) {
   DiskView& assessed_view = assessed_disks_[disk];
   if (!context_.GetServers().GetDisk(disk).has_changed_rack) {
     assessed_view.rack = catalog.GetDisk(disk).rack;
+    assessed_view.zone = catalog.GetDisk(disk).zone;
   }
   if (inventory.slots.empty() && context_.GetState().GetPendingDeletions(disk).empty()) {
     assessed_view = catalog.GetDisk(disk);

@@ -255,7 +255,12 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
     if (preferred && catalog_.GetDisk(*preferred).IsWritable()) {
       candidates = {*preferred};
     } else {
-      candidates = placement_.FindSubstituteCandidates(request.kept_disks);
+      // The only zone without a replica may accept no copy although it appears writable.
+      candidates = placement_.FindSubstituteCandidates(
+          request.kept_disks, /*ignores_zones=*/request.failure_count >= 2);
+    }
+    if (candidates.empty() && catalog_.GetZoneCount() > 0) {
+      candidates = placement_.FindSubstituteCandidates(request.kept_disks, /*ignores_zones=*/true);
     }
     if (candidates.empty() && request.priority == RepairPriority::kLastReplica) {
       // The rack of an overdue replica is better than no second copy.

@@ -1,0 +1,36 @@
+#include "cli/node/zone_layout.h"
+
+#include <map>
+#include <set>
+
+#include <absl/strings/str_format.h>
+
+namespace rackfs {
+
+size_t CountZones(const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> zones;
+  for (const NodeConfig& node : nodes) {
+    if (!node.zone.empty()) zones.insert(node.zone);
+  }
+  return zones.size();
+}
+
+std::optional<std::string> DescribeZoneRisk(const std::vector<NodeConfig>& nodes) {
+  std::map<std::string, size_t> counts_by_zone;
+  size_t master_count = 0;
+  for (const NodeConfig& node : nodes) {
+    if (node.role != NodeRole::kMaster) continue;
+    ++master_count;
+    if (!node.zone.empty()) ++counts_by_zone[node.zone];
+  }
+  for (const auto& [zone, count] : counts_by_zone) {
+    if (2 * count < master_count) continue;
+    return absl::StrFormat(
+        "zone %s has %d of the %d masters, so its outage stops the cluster; put fewer than half "
+        "of them in each of at least 3 zones",
+        zone, count, master_count);
+  }
+  return std::nullopt;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,58 @@
+#include "master/control/placement/zone_spreader.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kSlotsPerSlice = 256;
+constexpr size_t kSlotsPerCall = 256 * kSlotsPerSlice;
+
+}  // namespace
+
+Task<> ZoneSpreader::RequestMoves(size_t max_move_count) {
+  const size_t slot_count = context_.GetChunks().GetRecords().GetSize();
+  if (context_.GetCatalog().GetZoneCount() == 0 || slot_count == 0) co_return;
+  // Terms that are shorter than a cycle must not all scan the same chunks.
+  if (!next_slot_) next_slot_ = context_.runtime.GetRandomBelow(slot_count);
+  for (size_t count = 1;
+       count <= std::min(slot_count, kSlotsPerCall) && tracker_.GetMoves().size() < max_move_count;
+       ++count) {
+    const ChunkSlot slot = *next_slot_;
+    next_slot_ = (slot + 1) % slot_count;
+    if (context_.GetChunks().IsSlotUsed(slot)) {
+      const ChunkId chunk_id = context_.GetChunks().GetChunkId(slot);
+      if (const auto move = FindMove(chunk_id)) tracker_.RequestMove(chunk_id, *move);
+    }
+    if (count % kSlotsPerSlice == 0 && !co_await context_.EndSlice()) break;
+  }
+}
+
+std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  DiskList disks;
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+    disks.push_back(DiskIndex{replica.disk_index});
+  }
+  const CopySpread spread = catalog.GetSpread(disks);
+  if (!spread.SharesZone() || !catalog.HasUnusedZone(spread) ||
+      !context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkOrdinary(chunk_id)) {
+    return std::nullopt;
+  }
+
+  // The source is the fullest disk whose zone has another replica.
+  std::ranges::sort(disks, std::greater(),
+                    [&](DiskIndex disk) { return catalog.GetDisk(disk).GetUsedFraction(); });
+  for (size_t index = 0; index < disks.size(); ++index) {
+    DiskList kept_disks = disks;
+    kept_disks.erase(kept_disks.begin() + index);
+    if (catalog.GetSpread(kept_disks).GetZoneCount() < spread.GetZoneCount()) continue;
+    const DiskList destinations = placement_.FindSubstitutes(kept_disks);
+    if (destinations.empty()) continue;
+    return ReplicaMove{disks[index], destinations[GetChunkSlot(chunk_id) % destinations.size()]};
+  }
+  return std::nullopt;
+}
+
+}  // namespace rackfs

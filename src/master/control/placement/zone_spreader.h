@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "master/control/placement/placement_policy.h"
+#include "master/control/repair/redundancy_tracker.h"
+
+namespace rackfs {
+
+// Scans the chunk table in a cycle, and moves a replica of each chunk that has two in one zone
+// while another writable zone has none. Such chunks predate the zones, or were written or repaired
+// while a zone was not writable.
+class ZoneSpreader {
+ public:
+  ZoneSpreader(LeaderContext& context, const PlacementPolicy& placement, RedundancyTracker& tracker)
+      : context_(context), placement_(placement), tracker_(tracker) {}
+
+  // Continues the scan for a bounded number of chunks, or until `max_move_count` moves are pending.
+  Task<> RequestMoves(size_t max_move_count);
+
+ private:
+  std::optional<ReplicaMove> FindMove(ChunkId chunk_id) const;
+
+  LeaderContext& context_;
+  const PlacementPolicy& placement_;
+  RedundancyTracker& tracker_;
+  std::optional<ChunkSlot> next_slot_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,33 @@
+"""The outage of a zone."""
+
+from local_cluster import MIB, generate_bytes, wait_until
+
+
+def count_min_zones(cluster, path):
+    """Returns the least number of zones in which running servers store a chunk of `path`."""
+    replicas = cluster.audit_disks()
+    return min(len({node.zone for node, replica in replicas
+                    if replica["chunk_id"] == extent["chunk_id"]})
+               for extent in cluster.get_report("locate", path))
+
+
+def test_reads_and_writes_continue_while_a_zone_is_down(cluster):
+    cluster.start_nodes("--racks=9", "--zones=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
+                        settings={"liveness.dead_timeout": "5s"})
+    old_content, new_content = generate_bytes(24 * MIB), generate_bytes(4 * MIB, seed=1)
+    cluster.write_file("/old", old_content)
+    assert {node.rack for node in cluster.get_nodes(zone="zone1")} == {"rack1", "rack4", "rack7"}
+    assert count_min_zones(cluster, "/old") == 3
+
+    cluster.signal_nodes(zone="zone1")
+
+    assert cluster.read_file("/old") == old_content
+    cluster.write_file("/new", new_content)
+    assert count_min_zones(cluster, "/new") == 2
+    wait_until(lambda: b"zones that are down: zone1" in cluster.run_command("status"))
+
+    assert "has --zones 3" in cluster.get_error("cluster", "up", cluster.directory, "--zones=2")
+    cluster.start_nodes()
+
+    wait_until(lambda: count_min_zones(cluster, "/new") == 3)
+    assert cluster.read_file("/new") == new_content
