@@ -159,6 +159,10 @@ Json ConvertMessageToJson(const Message& message);
 
 Json ConvertFieldToJson(const Message& message, const FieldDescriptor* field) {
   const auto& reflection = *message.GetReflection();
+  if (field->is_repeated() && field->type() == FieldDescriptor::TYPE_STRING) {
+    const auto values = reflection.GetRepeatedFieldRef<std::string>(message, field);
+    return std::vector<std::string>(values.begin(), values.end());
+  }
   if (field->is_repeated()) {
     Json elements = Json::array();
     for (const Message& element : reflection.GetRepeatedFieldRef<Message>(message, field)) {
