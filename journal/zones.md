@@ -18,5 +18,9 @@ since none has another copy count.
 **A loop that the design had at first.** A trim keeps the most zones. The rebalancer could have copied a replica out of a full zone, and the trim would have removed that copy
 again without end. The rebalancer now makes no move that loses a zone.
 
-**Open.** The delay of the return is in the leader's memory, so a failover ends it; the hold for mass silence has expired by then too. The log does not check zones. The durability
+**The delay of the return across a failover.** It was in the leader's memory at first, so a new leader declared the remaining servers dead at once. Logging it would need a command,
+although it affects only liveness. Deriving it on every master fails for the likeliest successor, a master that restarts with the zone, and lets one partitioned follower defer deaths.
+So only a leader finds a zone down, and the masters pass the age of that finding on in their liveness views.
+
+**Open.** The log does not check zones. The durability
 model and the repair benchmarks have not been run with zones.

@@ -41,6 +41,15 @@ groups:
         annotations:
           summary: Many servers are silent, so only last replicas are copied.
 
+      - alert: RackfsZoneDown
+        expr: |
+          max by (job) ((rackfs_cluster_down_zones > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A zone is down. Its replicas are replaced only after liveness.zone_timeout or a drain.
+
       - alert: RackfsScrubOverdue
         expr: |
           max by (job) ((rackfs_cluster_scrub_age_seconds > rackfs_cluster_scrub_period_seconds)
@@ -167,12 +176,12 @@ groups:
 
       - alert: RackfsWritesRefused
         expr: |
-          max by (job) ((rackfs_cluster_writable_racks < 3)
+          max by (job) ((rackfs_cluster_writable_racks < 3 or rackfs_cluster_too_few_zones == 1)
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Fewer than three racks accept new chunks.
+          summary: Fewer than three racks, or only one of three or more zones, accept new chunks.
 
       # Free space is usable only on writable disks, and only as far as three racks have it. The
       # second condition is for release 0.1.0, which lacks available_file_bytes.

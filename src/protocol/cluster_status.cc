@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
-#include "common/constants.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 
 uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks) {
-  if (chunks.unavailable() > 0 || chunks.lost() > 0) return kReplicaCount;
-  if (chunks.single_replica() > 0) return kReplicaCount - 1;
+  if (chunks.unavailable() > 0 || chunks.lost() > 0) return kStandardRedundancy.GetCopyCount();
+  if (chunks.single_replica() > 0) return kStandardRedundancy.GetCopyCount() - 1;
   return chunks.under_replicated() > 0 ? 1 : 0;
 }
 
 uint32_t CountAssuredRacks(const proto::ClusterStatus::Chunks& chunks) {
-  return kReplicaCount - std::max(CountKnownMissingRacks(chunks), chunks.max_missing_racks());
+  return kStandardRedundancy.GetCopyCount() - std::max(CountKnownMissingRacks(chunks), chunks.max_missing_racks());
 }
 
 bool IsVoting(const proto::ClusterStatus::Master& master) {

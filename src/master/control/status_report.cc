@@ -226,7 +226,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
   status.set_writable_racks(context.GetCatalog().GetWritableRacks().size());
   status.set_has_too_few_zones(!RedundancyPolicy::HasEnoughZones(
       context.GetCatalog().GetWritableZoneCount(), context.GetCatalog().GetZoneCount()));
-  for (const std::string& zone : monitor.GetZoneOutages().GetDownZones()) {
+  for (const std::string& zone : monitor.GetDownZones()) {
     status.mutable_repair()->add_down_zones(zone);
   }
   status.set_available_file_bytes(ComputeAvailableFileBytes(context));
@@ -266,6 +266,8 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             status.repair().is_held() ? 1 : 0);
   set_gauge("down_zones", "Zones that are down, and whose replicas are not replaced yet",
             status.repair().down_zones_size());
+  set_gauge("too_few_zones", "1 while writes are refused because only one zone is writable",
+            status.has_too_few_zones() ? 1 : 0);
   set_gauge("frozen", "1 while a rollback of the masters blocks changes",
             status.freeze_reason().empty() ? 0 : 1);
   set_gauge("awaiting_server_quorum", "1 while too few chunkservers have confirmed the masters",

@@ -39,8 +39,9 @@ const PLOTS = {
 
 let samples = [];
 
-function getSeverityClass({ safety, freeze_reason, writable_racks, warnings }) {
-  if (safety.tolerated_rack_failures === 0 || freeze_reason || writable_racks < 3) return "down";
+function getSeverityClass({ safety, freeze_reason, writable_racks, has_too_few_zones, warnings }) {
+  const refusesWrites = freeze_reason || writable_racks < 3 || has_too_few_zones;
+  if (safety.tolerated_rack_failures === 0 || refusesWrites) return "down";
   return safety.tolerated_rack_failures === 1 || warnings.length > 0 ? "suspect" : "live";
 }
 

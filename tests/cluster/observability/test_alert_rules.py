@@ -29,6 +29,7 @@ HEALTHY_LEADER = {
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
     "rackfs_cluster_available_file_bytes": 5, "rackfs_cluster_lost_backup_chunks": 0,
+    "rackfs_cluster_down_zones": 0, "rackfs_cluster_too_few_zones": 0,
 }
 # Its cluster metrics are zero or stale.
 FOLLOWER = {**HEALTHY_LEADER, "rackfs_paxos_is_leader": 0, "rackfs_cluster_writable_racks": 0,
@@ -43,6 +44,8 @@ FAULTS = [
     ({"rackfs_cluster_assured_racks": 0}, ["RackfsChunksUnavailable"]),
     ({"rackfs_cluster_assured_racks": 1}, ["RackfsChunksInOneRack"]),
     ({"rackfs_cluster_repair_held": 1}, ["RackfsRepairRestricted"]),
+    ({"rackfs_cluster_down_zones": 1}, ["RackfsZoneDown"]),
+    ({"rackfs_cluster_too_few_zones": 1}, ["RackfsWritesRefused"]),
     ({"rackfs_cluster_scrub_age_seconds": 101}, ["RackfsScrubOverdue"]),
     ({"rackfs_cluster_backup_age_seconds": 26 * 3600}, ["RackfsBackupOverdue"]),
     ({"rackfs_cluster_backup_age_seconds": "+Inf " * 150 + "_"}, ["RackfsBackupOverdue"]),

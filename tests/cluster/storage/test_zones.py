@@ -31,3 +31,19 @@ def test_reads_and_writes_continue_while_a_zone_is_down(cluster):
 
     wait_until(lambda: count_min_zones(cluster, "/new") == 3)
     assert cluster.read_file("/new") == new_content
+
+
+def test_large_files_are_readable_while_three_of_ten_racks_are_down(cluster):
+    cluster.start_nodes("--racks=10", "--zones=4", "--chunkservers-per-rack=2", "--chunk-size=1MiB",
+                        settings={"liveness.dead_timeout": "2s"})
+    contents = {f"/file{seed}": generate_bytes(128 * MIB, seed=seed) for seed in range(2)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+    assert len({node.rack for node in cluster.get_nodes(zone="zone2")}) == 3
+
+    cluster.signal_nodes(zone="zone2")
+
+    for path, content in contents.items():
+        assert cluster.read_file(path) == content
+    wait_until(lambda: cluster.get_report("status")["repair"]["down_zones"] == ["zone2"])
+    assert cluster.get_report("status")["chunks"]["unavailable"] == 0

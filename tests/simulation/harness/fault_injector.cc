@@ -134,6 +134,10 @@ void FaultInjector::InjectServerFault(FaultKind kind, ServerNode& node) {
       duration_ = random_.GetDuration(0s, max_duration);
       StopServer(other, /*cut_power=*/true);
     }
+  } else if (kind == kCutRackPower && !node.zone.empty() && random_.GetBelow(2) == 0) {
+    for (ServerNode& other : cluster_.GetNodes()) {
+      if (other.zone == node.zone) StopServer(other, /*cut_power=*/true);
+    }
   } else if (kind == kCutRackPower) {
     for (ServerNode* other : cluster_.GetNodesInRack(node.host->GetRack()))
       StopServer(*other, /*cut_power=*/true);

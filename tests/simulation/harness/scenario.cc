@@ -170,6 +170,8 @@ Scenario DrawLargeScenario(uint64_t seed) {
   Scenario scenario = DrawScenario(seed);
   scenario.cluster.rack_count = random.GetInRange(7, 12);
   scenario.cluster.disks_per_chunkserver = random.ChooseValue({2, 5, 12});
+  scenario.cluster.zone_count = random.ChooseValue({0, 2, 3, 3, 4});
+  scenario.cluster.master.control.zone_timeout = random.GetDuration(5s, 40s);
   return scenario;
 }
 

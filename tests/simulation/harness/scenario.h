@@ -67,7 +67,7 @@ Scenario DrawRestoreScenario(uint64_t seed);
 // is slower than a commit, so a commit that does not wait for a deferred sync precedes it.
 Scenario DrawStreamScenario(uint64_t seed);
 
-// Like DrawScenario(), with 7 to 12 racks and up to 12 disks in a server.
+// Like DrawScenario(), with 7 to 12 racks, up to four zones and up to 12 disks in a server.
 Scenario DrawLargeScenario(uint64_t seed);
 
 // DrawScenario(), or for every fourth seed a stream scenario in which most syncs are deferred.

@@ -70,6 +70,28 @@ TEST_F(ZoneTest, OutageKeepsServiceAndCopiesOnlyTheChunksWrittenDuringIt) {
   ExpectFullRedundancy();
 }
 
+TEST_F(ZoneTest, GracePeriodOfReturningZoneSurvivesRestartsOfAllMastersAndThenEnds) {
+  options_.master.control.mass_silence_hold = 2min;
+  options_.master.control.zone_timeout = 1h;
+  StartCluster(kChunkCount);
+  const Nodes zone = SelectZone(2);
+  CutPower(zone);
+  GetWorld().RunFor(3min);
+  StartNodes({zone[0], zone[1]});
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.repair().down_zones().empty(); }));
+
+  for (ServerNode* master : SelectNodes("master")) {
+    CutPower({master});
+    GetWorld().RunFor(5s);
+    StartNodes({master});
+    GetWorld().RunFor(10s);
+    EXPECT_EQ(FetchStatus().chunkservers().dead(), 0);
+  }
+
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(FetchStatus().chunkservers().dead(), 1);
+}
+
 TEST_F(ZoneTest, LastReplicaIsCopiedDuringAnOutage) {
   StartCluster(kChunkCount);
   CutPower(SelectZone(2));

@@ -8,6 +8,7 @@
 #include "master/control/leader_term.h"
 #include "master/restore/server_quorum.h"
 #include "paxos/protocol.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
@@ -127,7 +128,7 @@ bool HistoryConfirmer::IsQuorum(const Reports& reports,
 bool HistoryConfirmer::HasQuorumReported(const Reports& reports) const {
   const ClusterState& state = master_.GetClusterState();
   // A server that has lost its stamp counts, because waiting cannot recover the stamp.
-  return state.GetServers().GetRackCount() >= kReplicaCount &&
+  return kStandardRedundancy.HasEnoughRacks(state.GetServers().GetRackCount()) &&
          IsQuorum(reports, [](const proto::Heartbeat& /*heartbeat*/) { return true; });
 }
 

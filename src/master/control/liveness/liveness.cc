@@ -129,6 +129,16 @@ Duration LivenessMonitor::GetMajoritySilence(ServerIndex server_index) const {
   return GetSilence(majority_silences_, server_index);
 }
 
+void LivenessMonitor::RecordZoneOutage(const std::string& zone, TimePoint time) {
+  TimePoint& latest_time = zone_outage_times_.try_emplace(zone, time).first->second;
+  latest_time = std::max(latest_time, time);
+}
+
+Duration LivenessMonitor::GetTimeSinceZoneOutage(const std::string& zone) const {
+  const auto outage = zone_outage_times_.find(zone);
+  return outage == zone_outage_times_.end() ? Duration::max() : runtime_.GetTime() - outage->second;
+}
+
 Duration LivenessMonitor::GetObservationAge(
     absl::FunctionRef<bool(ServerIndex)> is_selected) const {
   Duration max_silence{};
@@ -286,6 +296,9 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
   view.unreliable_servers.assign(reply->unreliable_server_indexes().begin(),
                                  reply->unreliable_server_indexes().end());
+  for (const proto::ZoneOutage& outage : reply->zone_outages()) {
+    RecordZoneOutage(outage.zone(), request_time - std::chrono::milliseconds(outage.age_ms()));
+  }
   view.silences.assign(arrivals_.size(), Duration());
   for (int index = 0; index < reply->server_indexes_size(); ++index) {
     if (reply->server_indexes(index) >= view.silences.size()) continue;
@@ -401,6 +414,11 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
     view.mutable_confirmed_history()->set_history_version(context_.GetHistoryVersion());
   }
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
+  for (const auto& [zone, time] : zone_outage_times_) {
+    proto::ZoneOutage& outage = *view.add_zone_outages();
+    outage.set_zone(zone);
+    outage.set_age_ms(ToMilliseconds(runtime_.GetTime() - time) + 1);
+  }
   for (ServerIndex index = 0; index < arrivals_.size(); ++index) {
     if (GetLocalSilence(index) < kMinReportedSilence) continue;
     view.add_server_indexes(index);

@@ -79,6 +79,12 @@ class LivenessMonitor {
   // The servers that a majority of the masters finds unreliable; see ReliabilityTracker.
   const absl::btree_set<ServerIndex>& GetUnreliableServers() const { return unreliable_servers_; }
 
+  // The masters exchange the latest time at which a leader has found each zone down, so that a
+  // failover does not end the grace period of a zone that is returning.
+  void RecordZoneOutage(const std::string& zone, TimePoint time);
+  // Returns Duration::max() if no outage of `zone` is known.
+  Duration GetTimeSinceZoneOutage(const std::string& zone) const;
+
   // Returns a time within which this master has heard every other master, and every server for
   // which `is_selected` holds.
   Duration GetObservationAge(absl::FunctionRef<bool(ServerIndex)> is_selected) const;
@@ -161,6 +167,7 @@ class LivenessMonitor {
   std::vector<ServerIndex> server_indexes_;
   absl::btree_map<std::string, HeartbeatReceiver::Arrival> unregistered_arrivals_;
   absl::btree_map<std::string, PeerView> peer_views_;
+  absl::btree_map<std::string, TimePoint> zone_outage_times_;
   // The cluster time at monotonic time zero.
   ClusterTime clock_offsets_;
   bool has_cluster_time_ = false;

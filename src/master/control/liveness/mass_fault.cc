@@ -13,7 +13,7 @@ bool IsMassFault(const ServerTable& servers, double max_fraction,
   size_t worst_rack_count = 0;
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
-    if (server.is_removed) continue;
+    if (server.is_removed || server.disks.empty()) continue;
     ++server_count;
     if (!is_affected(index)) continue;
     ++affected_count;

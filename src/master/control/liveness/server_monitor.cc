@@ -8,6 +8,7 @@
 #include "common/coverage_probe.h"
 #include "common/units.h"
 #include "master/control/liveness/mass_fault.h"
+#include "master/control/liveness/zone_outages.h"
 
 namespace rackfs {
 namespace {
@@ -65,7 +66,6 @@ ServerMonitor::ServerMonitor(LeaderContext& context, RollbackDetector& rollback_
       rollback_detector_(rollback_detector),
       callbacks_(std::move(callbacks)),
       registrar_(context, rollback_detector),
-      zone_outages_(context.settings),
       death_queue_(context, kMaxConcurrentCommands,
                    [this](ServerIndex server) { return DeclareDeath(server); }),
       seal_queue_(context, kMaxConcurrentCommands,
@@ -350,9 +350,22 @@ Duration ServerMonitor::GetOutageTime(ServerIndex server_index) const {
   return silence + context_.liveness.GetCarriedOutageTime(server_index);
 }
 
+bool ServerMonitor::IsInZoneOutage(ServerIndex server_index) const {
+  const ControlSettings& settings = context_.settings;
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  const Duration silence = context_.liveness.GetLocalSilence(server_index);
+  if (silence < settings.GetSuspectTimeout() || silence >= settings.zone_timeout ||
+      !CountsForZone(context_.GetServers(), server)) {
+    return false;
+  }
+  return std::ranges::binary_search(down_zones_, server.zone) ||
+         context_.liveness.GetTimeSinceZoneOutage(server.zone) <=
+             std::min(silence, settings.mass_silence_hold);
+}
+
 bool ServerMonitor::IsDeathDeferred(ServerIndex server_index) const {
   return IsInMaintenance(context_.GetServers().GetServer(server_index)) ||
-         zone_outages_.IsDeathDeferred(server_index);
+         IsInZoneOutage(server_index);
 }
 
 bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
@@ -397,13 +410,13 @@ Task<absl::Status> ServerMonitor::SealOpenChunks(DiskIndex disk_index) {
 }
 
 void ServerMonitor::UpdateZoneOutages() {
-  const std::vector<std::string> previous_zones = zone_outages_.GetDownZones();
-  zone_outages_.UpdateZones(context_.GetServers(), context_.GetTime(), [&](ServerIndex index) {
-    return context_.liveness.GetLocalSilence(index);
+  std::vector<std::string> zones = ListDownZones(context_.GetServers(), [&](ServerIndex index) {
+    return context_.liveness.GetLocalSilence(index) >= context_.settings.GetSuspectTimeout();
   });
-  if (zone_outages_.GetDownZones() == previous_zones) return;
-  spdlog::warn("the zones that are down have changed: zones=[{}]",
-               absl::StrJoin(zone_outages_.GetDownZones(), ", "));
+  for (const std::string& zone : zones) context_.liveness.RecordZoneOutage(zone, context_.GetTime());
+  if (zones == down_zones_) return;
+  down_zones_ = std::move(zones);
+  spdlog::warn("the zones that are down have changed: zones=[{}]", absl::StrJoin(down_zones_, ", "));
 }
 
 void ServerMonitor::UpdateRepairHold() {
@@ -413,8 +426,7 @@ void ServerMonitor::UpdateRepairHold() {
       IsMassFault(context_.GetServers(), settings.mass_silence_fraction, [&](ServerIndex index) {
         // The hold follows from the silences alone, so a new leader continues it.
         const Duration silence = context_.liveness.GetLocalSilence(index);
-        const bool is_silent = !zone_outages_.IsDeathDeferred(index) &&
-                               silence >= settings.GetSuspectTimeout() &&
+        const bool is_silent = silence >= settings.GetSuspectTimeout() && !IsInZoneOutage(index) &&
                                silence <= settings.dead_timeout + settings.mass_silence_hold;
         silent_count += is_silent ? 1 : 0;
         return is_silent;

@@ -9,7 +9,6 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/liveness/server_registrar.h"
-#include "master/control/liveness/zone_outages.h"
 #include "proto/administration.pb.h"
 
 namespace rackfs {
@@ -40,7 +39,8 @@ class ServerMonitor {
   // True while mass silence restricts repair to last replicas.
   bool IsRepairHeld() const { return is_repair_held_; }
 
-  const ZoneOutages& GetZoneOutages() const { return zone_outages_; }
+  // Sorted names, as of the latest refresh.
+  const std::vector<std::string>& GetDownZones() const { return down_zones_; }
 
   // True if a server will be dead within kDeathSpread unless it is heard.
   bool IsDeathPending() const { return !dying_servers_.empty(); }
@@ -96,6 +96,9 @@ class ServerMonitor {
   Duration GetConfirmedSilence(ServerIndex server_index) const;
   // The confirmed silence and, once that makes the server suspect, its carried outage time.
   Duration GetOutageTime(ServerIndex server_index) const;
+  // True if the server has been silent since its zone was down, for less than the zone timeout. The
+  // racks of a zone return one after another, so this outlasts the outage by the mass silence hold.
+  bool IsInZoneOutage(ServerIndex server_index) const;
   bool IsDeathDeferred(ServerIndex server_index) const;
   bool IsDeathDue(ServerIndex server_index) const;
   bool IsDeathImminent(ServerIndex server_index) const;
@@ -110,7 +113,7 @@ class ServerMonitor {
   RollbackDetector& rollback_detector_;
   const Callbacks callbacks_;
   ServerRegistrar registrar_;
-  ZoneOutages zone_outages_;
+  std::vector<std::string> down_zones_;
   WorkQueue<ServerIndex> death_queue_;
   WorkQueue<DiskIndex> seal_queue_;
   ConditionVariable change_;

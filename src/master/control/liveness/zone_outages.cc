@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/container/btree_map.h>
+
 namespace rackfs {
-namespace {
 
 bool CountsForZone(const ServerTable& servers, const ServerRecord& server) {
   return !server.zone.empty() && !server.is_dead &&
@@ -12,7 +13,13 @@ bool CountsForZone(const ServerTable& servers, const ServerRecord& server) {
 }
 
 std::vector<std::string> ListDownZones(const ServerTable& servers,
-                                       const std::vector<ServerIndex>& silent_servers) {
+                                       absl::FunctionRef<bool(ServerIndex)> is_silent) {
+  std::vector<ServerIndex> silent_servers;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    if (is_silent(index) && CountsForZone(servers, servers.GetServer(index))) {
+      silent_servers.push_back(index);
+    }
+  }
   if (silent_servers.size() < 2) return {};
   struct Rack {
     const std::string* zone = nullptr;
@@ -46,30 +53,6 @@ std::vector<std::string> ListDownZones(const ServerTable& servers,
     if (zone.down_count >= 2 && 3 * zone.down_count > 2 * zone.rack_count) names.push_back(name);
   }
   return names;
-}
-
-}  // namespace
-
-void ZoneOutages::UpdateZones(const ServerTable& servers, TimePoint now,
-                              absl::FunctionRef<Duration(ServerIndex)> get_silence) {
-  std::vector<ServerIndex> silent_servers;
-  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
-    if (get_silence(index) >= settings_.GetSuspectTimeout() &&
-        CountsForZone(servers, servers.GetServer(index))) {
-      silent_servers.push_back(index);
-    }
-  }
-  down_zones_ = ListDownZones(servers, silent_servers);
-  for (const std::string& zone : down_zones_) last_down_times_[zone] = now;
-
-  is_death_deferred_.assign(servers.GetServerCount(), false);
-  for (const ServerIndex index : silent_servers) {
-    const auto down_time = last_down_times_.find(servers.GetServer(index).zone);
-    const Duration silence = get_silence(index);
-    is_death_deferred_[index] =
-        down_time != last_down_times_.end() && silence < settings_.zone_timeout &&
-        now - down_time->second <= std::min(silence, settings_.mass_silence_hold);
-  }
 }
 
 }  // namespace rackfs
