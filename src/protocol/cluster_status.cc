@@ -13,7 +13,8 @@ uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks) {
 }
 
 uint32_t CountAssuredRacks(const proto::ClusterStatus::Chunks& chunks) {
-  return kStandardRedundancy.GetCopyCount() - std::max(CountKnownMissingRacks(chunks), chunks.max_missing_racks());
+  return kStandardRedundancy.GetCopyCount() -
+         std::max(CountKnownMissingRacks(chunks), chunks.max_missing_racks());
 }
 
 bool IsVoting(const proto::ClusterStatus::Master& master) {

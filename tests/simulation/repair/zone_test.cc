@@ -78,7 +78,8 @@ TEST_F(ZoneTest, GracePeriodOfReturningZoneSurvivesRestartsOfAllMastersAndThenEn
   CutPower(zone);
   GetWorld().RunFor(3min);
   StartNodes({zone[0], zone[1]});
-  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.repair().down_zones().empty(); }));
+  ASSERT_TRUE(
+      WaitForStatus([](const auto& status) { return status.repair().down_zones().empty(); }));
 
   for (ServerNode* master : SelectNodes("master")) {
     CutPower({master});

@@ -7,8 +7,8 @@
 
 #include "master/control/leader_term.h"
 #include "master/restore/server_quorum.h"
-#include "paxos/protocol.h"
 #include "metadata/cluster/redundancy_policy.h"
+#include "paxos/protocol.h"
 
 namespace rackfs {
 namespace {

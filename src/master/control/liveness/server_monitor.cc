@@ -413,10 +413,12 @@ void ServerMonitor::UpdateZoneOutages() {
   std::vector<std::string> zones = ListDownZones(context_.GetServers(), [&](ServerIndex index) {
     return context_.liveness.GetLocalSilence(index) >= context_.settings.GetSuspectTimeout();
   });
-  for (const std::string& zone : zones) context_.liveness.RecordZoneOutage(zone, context_.GetTime());
+  for (const std::string& zone : zones)
+    context_.liveness.RecordZoneOutage(zone, context_.GetTime());
   if (zones == down_zones_) return;
   down_zones_ = std::move(zones);
-  spdlog::warn("the zones that are down have changed: zones=[{}]", absl::StrJoin(down_zones_, ", "));
+  spdlog::warn("the zones that are down have changed: zones=[{}]",
+               absl::StrJoin(down_zones_, ", "));
 }
 
 void ServerMonitor::UpdateRepairHold() {
