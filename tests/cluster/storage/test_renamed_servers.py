@@ -15,7 +15,7 @@ def test_old_names_do_not_restrict_the_repair_of_a_rack(cluster):
         wait_until(lambda: cluster.get_nodes(name=node.name, pid=None))
         config_file = Path(node.config_file)
         text = config_file.read_text()
-        config_file.write_text(text.replace(f'\nname = "{node.name}"', f'\nname = "new-{node.name}"'))
+        config_file.write_text(text.replace(f'\nname = "{node.name}', f'\nname = "new-{node.name}'))
         cluster.start_nodes()
     assert len(cluster.get_report("status", "--servers")["servers"]) == 8
 
