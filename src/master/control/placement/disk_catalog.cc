@@ -52,6 +52,14 @@ bool DiskCatalog::HasUnusedZone(const CopySpread& spread) const {
                               [&](const auto& zone) { return spread.HasZone(zone.first); });
 }
 
+bool DiskCatalog::KeepsZones(std::span<const DiskIndex> kept_disks, DiskIndex source,
+                             DiskIndex destination) const {
+  const CopySpread spread = GetSpread(kept_disks);
+  return RedundancyPolicy::AllowsCopy(
+      spread, disks_[destination].GetDomain(),
+      /*requires_new_zone=*/!spread.HasZone(disks_[source].GetDomain().GetZoneKey()));
+}
+
 bool DiskCatalog::AcceptsNewChunks() const {
   return kStandardRedundancy.HasEnoughRacks(writable_racks_.size()) &&
          RedundancyPolicy::HasEnoughZones(GetWritableZoneCount(), GetZoneCount());

@@ -118,6 +118,10 @@ class DiskCatalog {
   bool HasDestination(std::span<const DiskIndex> kept_disks) const;
   // True if a zone outside `spread` has a writable disk.
   bool HasUnusedZone(const CopySpread& spread) const;
+  // True if a chunk on `kept_disks` and `source` is in as many zones once `destination` has
+  // replaced `source`. Otherwise the trim after that move would remove the new replica.
+  bool KeepsZones(std::span<const DiskIndex> kept_disks, DiskIndex source,
+                  DiskIndex destination) const;
   // True if enough racks and zones are writable for a new chunk.
   bool AcceptsNewChunks() const;
 

@@ -18,6 +18,8 @@ constexpr uint64_t kPeersPerAnchoredCopyset = 6;
 constexpr uint64_t kTargetCopysetCount = 120'000;
 constexpr uint64_t kMinDefaultScatterWidth = 60;
 constexpr uint64_t kMaxDefaultScatterWidth = 200;
+// The risk of chunks with parity hardly depends on the width.
+constexpr uint64_t kWideScatterWidth = 1000;
 
 // A cluster this small uses nearly every copyset anyway, so any disk may be a substitute.
 constexpr size_t kMaxUnrestrictedDiskCount = 32;
@@ -52,14 +54,24 @@ bool ContainsDisk(std::span<const DiskIndex> disks, DiskIndex disk) {
 uint64_t PlacementPolicy::GetScatterWidth() const {
   if (options_.scatter_width != 0)
     return std::max(options_.scatter_width, kPeersPerAnchoredCopyset);
+  return is_wide_ ? kWideScatterWidth : GetNarrowScatterWidth();
+}
+
+void PlacementPolicy::SetUnprotectedChunkCount(std::optional<uint64_t> chunk_count) {
+  is_wide_ = chunk_count && *chunk_count * kPeersPerAnchoredCopyset <
+                                GetNarrowScatterWidth() * catalog_.GetDiskCount();
+}
+
+uint64_t PlacementPolicy::GetNarrowScatterWidth() const {
   // The count includes dead disks, so that an outage does not add copysets.
   return std::clamp(
       kTargetCopysetCount * kPeersPerAnchoredCopyset / std::max<size_t>(catalog_.GetDiskCount(), 1),
       kMinDefaultScatterWidth, kMaxDefaultScatterWidth);
 }
 
-absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
-    std::span<const DiskIndex> avoided_disks, std::optional<RackIndex> writer_rack) {
+absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChooseAcceptedPlacement(
+    std::span<const DiskIndex> avoided_disks, std::optional<RackIndex> writer_rack,
+    CopysetPredicate is_accepted) {
   RETURN_IF_ERROR(CheckWritableRacks());
   if (!catalog_.AcceptsNewChunks()) return MakeZoneError();
   const auto is_idle = [&](DiskIndex disk) {
@@ -78,10 +90,12 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
        ++round) {
     DiskList copyset;
     if (has_local_disks && round % 2 == 0) {
-      copyset = ChooseCopyset(catalog_.GetWritableDisksInRack(*writer_rack), avoided_disks);
+      copyset =
+          ChooseCopyset(catalog_.GetWritableDisksInRack(*writer_rack), avoided_disks, is_accepted);
       if (!HasLocalSpace(copyset, *writer_rack)) copyset.clear();
     }
-    if (copyset.empty()) copyset = ChooseCopyset(catalog_.GetWritableDisks(), avoided_disks);
+    if (copyset.empty())
+      copyset = ChooseCopyset(catalog_.GetWritableDisks(), avoided_disks, is_accepted);
     if (disks.empty() || (!copyset.empty() && get_load(copyset) < get_load(disks)))
       disks = std::move(copyset);
   }
@@ -91,10 +105,14 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChoosePlacement(
   if (!kStandardRedundancy.HasEnoughRacks(disks.size())) return MakeZoneError();
 
   Placement placement = {disks[0], disks[1], disks[2]};
+  OrderChain(placement, writer_rack);
+  return placement;
+}
+
+void PlacementPolicy::OrderChain(Placement& placement, std::optional<RackIndex> writer_rack) {
   std::ranges::shuffle(placement, random_);
   std::ranges::partition(
       placement, [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == writer_rack; });
-  return placement;
 }
 
 DiskList PlacementPolicy::FindSubstitutes(const DiskList& kept_disks, size_t max_count,
@@ -147,7 +165,8 @@ size_t PlacementPolicy::GetSubstituteLimit(DiskIndex source, uint64_t byte_count
 }
 
 DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> anchors,
-                                        std::span<const DiskIndex> avoided_disks) {
+                                        std::span<const DiskIndex> avoided_disks,
+                                        CopysetPredicate is_accepted) {
   const auto is_usable = [&](DiskIndex disk) {
     return catalog_.GetDisk(disk).IsWritable() && !ContainsDisk(avoided_disks, disk);
   };
@@ -156,7 +175,7 @@ DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> anchors,
   for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
        ++attempt) {
     const std::optional<DiskList> copyset = SampleCopyset(anchors);
-    if (!copyset || !std::ranges::all_of(*copyset, is_usable)) continue;
+    if (!copyset || !std::ranges::all_of(*copyset, is_usable) || !is_accepted(*copyset)) continue;
     if (choice_count++ == 0 || GetCost(*copyset) < GetCost(disks)) disks = *copyset;
   }
   return disks;

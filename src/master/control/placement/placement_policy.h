@@ -23,6 +23,7 @@ namespace rackfs {
 class PlacementPolicy {
  public:
   using Placement = std::array<DiskIndex, kReplicaCount>;
+  using CopysetPredicate = absl::FunctionRef<bool(const DiskList&)>;
 
   // journal/placement.md and journal/durability.md measure these defaults.
   struct Options {
@@ -53,12 +54,30 @@ class PlacementPolicy {
 
   uint64_t GetScatterWidth() const;
 
+  // The default scatter width is wide, which speeds up repair, while fewer chunks wait for parity
+  // than the narrow width has copysets. `chunk_count` is as for ActiveCopysets.
+  void SetUnprotectedChunkCount(std::optional<uint64_t> chunk_count);
+
   // Returns three writable disks in three racks, and in as many zones as it can. It uses
   // `avoided_disks` only if it must. Returns Unavailable with kTooFewRacks or ResourceExhausted
   // with kNoSpace. It prefers a copyset with a disk in `writer_rack`, which then comes first. The
   // order is otherwise random.
   absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
-                                            std::optional<RackIndex> writer_rack = {});
+                                            std::optional<RackIndex> writer_rack = {}) {
+    return ChooseAcceptedPlacement(avoided_disks, writer_rack,
+                                   [](const DiskList&) { return true; });
+  }
+
+  // The same, but it prefers a copyset for which `is_accepted` holds to every other.
+  absl::StatusOr<Placement> ChooseAcceptedPlacement(std::span<const DiskIndex> avoided_disks,
+                                                    std::optional<RackIndex> writer_rack,
+                                                    CopysetPredicate is_accepted);
+
+  // Shuffles `placement`, except that a disk in `writer_rack` comes first.
+  void OrderChain(Placement& placement, std::optional<RackIndex> writer_rack);
+
+  // Grows with the used space and the open chunks of `disks`.
+  double GetCost(const DiskList& disks) const;
 
   // Returns the writable disks, outside the racks of `kept_disks`, that may receive another replica
   // of a chunk. The result is empty only if no such disk exists. They are outside the zones of
@@ -77,10 +96,11 @@ class PlacementPolicy {
   size_t GetSubstituteLimit(DiskIndex source, uint64_t byte_count) const;
 
  private:
+  uint64_t GetNarrowScatterWidth() const;
   DiskList FindSubstitutes(const DiskList& kept_disks, size_t max_count, bool ignores_zones) const;
   // Returns the best of `choice_count` usable copysets, or no disks if it finds none.
   DiskList ChooseCopyset(std::span<const DiskIndex> anchors,
-                         std::span<const DiskIndex> avoided_disks);
+                         std::span<const DiskIndex> avoided_disks, CopysetPredicate is_accepted);
   std::optional<DiskList> SampleCopyset(std::span<const DiskIndex> anchors);
 
   // Returns the member that `key` selects as a further copy beside `spread`, with a probability
@@ -98,7 +118,6 @@ class PlacementPolicy {
   bool PassesCapacityFilter(DiskIndex disk, uint64_t random_bits) const;
   // Returns true if one of `disks` is in `rack` and within `max_local_excess`.
   bool HasLocalSpace(const DiskList& disks, RackIndex rack) const;
-  double GetCost(const DiskList& disks) const;
   double GetLoad(const DiskList& disks) const;
   absl::Status CheckWritableRacks() const;
   absl::Status MakeZoneError() const;
@@ -106,6 +125,7 @@ class PlacementPolicy {
   const DiskCatalog& catalog_;
   const Options options_;
   std::mt19937_64 random_;
+  bool is_wide_ = false;
 };
 
 }  // namespace rackfs

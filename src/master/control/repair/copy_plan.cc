@@ -145,7 +145,8 @@ class CopyPlanner {
     const absl::btree_map<DiskIndex, size_t>& new_counts = new_destination_counts_[copy.group];
     const bool has_choice = new_counts.size() < choices_[copy.group].unused_destination_count;
     const DiskIndex old_destination = copy.destination;
-    std::optional<double> min_cost;
+    const DiskList& conflicts = choices_[copy.group].conflicts[copy.chunk_id];
+    std::optional<std::pair<bool, double>> min_cost;
     for (const DiskIndex disk : copy.group->candidate_destinations) {
       if (!has_choice && !new_counts.contains(disk) &&
           !absl::c_linear_search(copy.group->used_destinations, disk)) {
@@ -156,8 +157,9 @@ class CopyPlanner {
       const double cost = loads_.GetAddedCost(resources, copy.byte_count) *
                           (1 + kUsedSpaceWeight * catalog_.GetDisk(disk).GetUsedFraction()) *
                           (favors_change && disk == old_destination ? kUnchangedDiskPenalty : 1);
-      if (min_cost && cost >= *min_cost) continue;
-      min_cost = cost;
+      const std::pair ranked_cost(absl::c_linear_search(conflicts, disk), cost);
+      if (min_cost && ranked_cost >= *min_cost) continue;
+      min_cost = ranked_cost;
       copy.destination = disk;
       copy.resources = std::move(resources);
     }

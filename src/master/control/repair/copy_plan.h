@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
 #include "master/control/repair/repair_queue.h"
 
 // Plans all copies of a short repair at once. Copies at the full rate run in rounds, of which the
@@ -18,6 +20,8 @@ struct CopyChoices {
   RepairGroup* group = nullptr;
   DiskList sources;
   size_t unused_destination_count = 0;
+  // For each chunk, the destinations that it uses only if it has no other.
+  absl::btree_map<ChunkId, DiskList> conflicts;
 };
 
 struct PlannedCopy {

@@ -33,6 +33,10 @@ struct RepairGroup {
   // In order of preference. Cached by the scheduler for one version of the disk catalog.
   DiskList candidate_destinations;
   uint64_t catalog_version = 0;
+
+  // The candidates that the first chunk avoids. Cached by the scheduler while it is that chunk.
+  DiskList conflicting_destinations;
+  std::optional<ChunkId> conflict_chunk_id;
 };
 
 // The chunks that wait for a task, grouped by request and indexed by source. It also maintains the

@@ -131,10 +131,14 @@ std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
     std::ranges::copy_if(request.sources, std::back_inserter(sources),
                          [&](DiskIndex disk) { return catalog_.GetDisk(disk).IsReadable(); });
     choices.push_back({group, sources, CountUnusedDestinations(*group, sources.front())});
+    for (const auto& [chunk_id, byte_count] : group->chunks) {
+      choices.back().conflicts[chunk_id] = FindConflicts(*group, chunk_id);
+    }
   }
 
   std::vector<RepairTask> tasks;
   for (const PlannedCopy& copy : PlanConcurrentCopies(choices, catalog_, budget_)) {
+    if (!TryRecordCopy(*copy.group, copy.chunk_id, copy.destination)) continue;
     RepairTask& task = tasks.emplace_back(
         ReserveTask({copy.group, copy.source, copy.destination, copy.bytes_per_second}));
     task.chunk_ids = {copy.chunk_id};
@@ -150,15 +154,22 @@ std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
   if (budget_.GetPlannedRates().GetReservationCount() >= kMaxTaskCount) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
   // Postponing a blocked group can expose a less urgent one to the second search.
-  for (int search_count = 0; search_count < 2; ++search_count) {
+  for (int search_count = 0; search_count < 2;) {
     const auto sources = queue_.GetSourcesByRack().find(rack);
     if (sources == queue_.GetSourcesByRack().end()) break;
     Candidate best;
     std::vector<RepairGroup*> blocked_groups;
     for (const DiskIndex source : sources->second) ConsiderSource(source, blocked_groups, best);
     for (RepairGroup* group : blocked_groups) queue_.PostponeGroup(*group, now_ + kPostponement);
-    if (best.group != nullptr) return BuildTask(best);
-    if (blocked_groups.empty()) break;
+    if (best.group == nullptr) {
+      if (blocked_groups.empty()) break;
+      ++search_count;
+    } else if (TryRecordCopy(*best.group, best.group->chunks.begin()->first, best.destination)) {
+      return BuildTask(best);
+    } else {
+      // A copy of another chunk has started since the conflicts were cached.
+      best.group->conflict_chunk_id.reset();
+    }
   }
   return std::nullopt;
 }
@@ -206,6 +217,7 @@ void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candi
   Candidate candidate = {.group = &group, .source = source, .max_capacity = FindMaxCapacity(group)};
   size_t unused_count = CountUnusedDestinations(group, source);
   for (const DiskIndex destination : group.candidate_destinations) {
+    if (absl::c_linear_search(group.conflicting_destinations, destination)) continue;
     const bool is_used = absl::c_linear_search(group.used_destinations, destination);
     if (!is_used && unused_count == 0) continue;
     candidate.destination = destination;
@@ -251,6 +263,7 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
 
   DiskList& candidates = group.candidate_destinations;
   if (std::exchange(group.catalog_version, catalog_.GetVersion()) != catalog_.GetVersion()) {
+    group.conflict_chunk_id.reset();
     const std::optional<DiskIndex> preferred = request.preferred_destination;
     if (preferred && catalog_.GetDisk(*preferred).IsWritable()) {
       candidates = {*preferred};
@@ -278,7 +291,24 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
     group.used_destinations.erase(unusable.begin(), unusable.end());
   }
   if (candidates.empty()) candidates = FindFullDestinations(group);
+  const ChunkId first_chunk_id = group.chunks.begin()->first;
+  if (std::exchange(group.conflict_chunk_id, first_chunk_id) != first_chunk_id) {
+    group.conflicting_destinations = FindConflicts(group, first_chunk_id);
+  }
   return !candidates.empty();
+}
+
+DiskList RepairScheduler::FindConflicts(const RepairGroup& group, ChunkId chunk_id) const {
+  if (advisor_ == nullptr) return {};
+  return advisor_->FindConflicts(chunk_id, group.request->kept_disks, group.candidate_destinations);
+}
+
+bool RepairScheduler::TryRecordCopy(const RepairGroup& group, ChunkId chunk_id,
+                                    std::optional<DiskIndex> destination) {
+  if (advisor_ == nullptr || !destination) return true;
+  if (absl::c_linear_search(FindConflicts(group, chunk_id), *destination)) return false;
+  advisor_->RecordCopy(chunk_id, *destination);
+  return true;
 }
 
 void RepairScheduler::AvoidFailedDestination(const RepairRequest& request,
@@ -323,7 +353,12 @@ DiskList RepairScheduler::FindFullDestinations(const RepairGroup& group) const {
 
 size_t RepairScheduler::CountUnusedDestinations(const RepairGroup& group, DiskIndex source) const {
   const size_t limit = placement_.GetSubstituteLimit(source, group.total_byte_count);
-  return limit - std::min(limit, group.used_destinations.size());
+  // The first chunk needs a further destination if it avoids all that the group has used.
+  const bool avoids_used = std::ranges::all_of(group.used_destinations, [&](DiskIndex disk) {
+    return absl::c_linear_search(group.conflicting_destinations, disk);
+  });
+  return std::max<size_t>(limit - std::min(limit, group.used_destinations.size()),
+                          avoids_used ? 1 : 0);
 }
 
 double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
@@ -336,6 +371,7 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
     for (const DiskIndex disk :
          has_choice ? group.candidate_destinations : group.used_destinations) {
       if (max_capacity >= source_capacity) break;
+      if (absl::c_linear_search(group.conflicting_destinations, disk)) continue;
       max_capacity = std::max(
           max_capacity,
           GetMinCapacity(ListTaskResources(catalog_, budget_, *group.request, {source}, disk)));
@@ -445,10 +481,14 @@ RepairTask RepairScheduler::BuildTask(const Candidate& candidate) {
   RepairTask task = ReserveTask(candidate);
   const double max_bytes = static_cast<double>(task.bytes_per_second) *
                            std::clamp(remaining_seconds_ / 4, kMinTaskSeconds, kMaxTaskSeconds);
+  size_t examined_count = 0;
   for (const auto& [chunk_id, byte_count] : candidate.group->chunks) {
-    const bool is_full = task.chunk_ids.size() == kMaxTaskChunkCount ||
+    const bool is_full = examined_count++ == kMaxTaskChunkCount ||
                          static_cast<double>(task.byte_count + byte_count) > max_bytes;
-    if (is_full && !task.chunk_ids.empty()) break;
+    if (!task.chunk_ids.empty()) {
+      if (is_full) break;
+      if (!TryRecordCopy(*candidate.group, chunk_id, candidate.destination)) continue;
+    }
     task.chunk_ids.push_back(chunk_id);
     task.byte_count += byte_count;
   }

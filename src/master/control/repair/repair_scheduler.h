@@ -9,6 +9,7 @@
 #include "common/clock.h"
 #include "master/control/placement/placement_policy.h"
 #include "master/control/repair/bandwidth_budget.h"
+#include "master/control/repair/destination_advisor.h"
 #include "master/control/repair/repair_queue.h"
 #include "proto/parity.pb.h"
 
@@ -55,8 +56,12 @@ class RepairScheduler {
   using RateFractions = std::array<double, kRepairPriorityCount>;
 
   RepairScheduler(const DiskCatalog& catalog, const PlacementPolicy& placement, RepairQueue& queue,
-                  BandwidthBudget& budget)
-      : catalog_(catalog), placement_(placement), queue_(queue), budget_(budget) {}
+                  BandwidthBudget& budget, DestinationAdvisor* advisor = nullptr)
+      : catalog_(catalog),
+        placement_(placement),
+        queue_(queue),
+        budget_(budget),
+        advisor_(advisor) {}
 
   static constexpr size_t kMaxTaskCount = 8192;
 
@@ -105,6 +110,11 @@ class RepairScheduler {
 
   // Returns false if `group` lacks a reachable source or a destination.
   bool RefreshDestinations(RepairGroup& group) const;
+  // Returns the candidate destinations of `group` that one of its chunks avoids.
+  DiskList FindConflicts(const RepairGroup& group, ChunkId chunk_id) const;
+  // Returns false if the chunk avoids `destination`, and otherwise reports the copy to the advisor.
+  bool TryRecordCopy(const RepairGroup& group, ChunkId chunk_id,
+                     std::optional<DiskIndex> destination);
   // Requires `request.avoided_destination`.
   void AvoidFailedDestination(const RepairRequest& request, DiskList& candidates) const;
 
@@ -128,12 +138,15 @@ class RepairScheduler {
   double GetRateFraction(RepairPriority priority) const;
   // Returns a task without chunks.
   RepairTask ReserveTask(const Candidate& candidate);
+  // The task has the first chunk of the group, for which TryRecordCopy() must have succeeded.
   RepairTask BuildTask(const Candidate& candidate);
 
   const DiskCatalog& catalog_;
   const PlacementPolicy& placement_;
   RepairQueue& queue_;
   BandwidthBudget& budget_;
+  // May be null.
+  DestinationAdvisor* const advisor_;
 
   // For each source, the id of the group at which its next search starts.
   std::vector<uint64_t> group_cursors_;

@@ -55,6 +55,42 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+// All chunks are members of one stripe, so each avoids the destinations of the others.
+class ExclusiveAdvisor final : public DestinationAdvisor {
+ public:
+  DiskList FindConflicts(ChunkId /*chunk_id*/, const DiskList& /*kept_disks*/,
+                         const DiskList& candidates) const override {
+    DiskList conflicts;
+    for (const DiskIndex disk : candidates) {
+      if (used_disks_.contains(disk)) conflicts.push_back(disk);
+    }
+    return conflicts.size() < candidates.size() ? conflicts : DiskList();
+  }
+  void RecordCopy(ChunkId /*chunk_id*/, DiskIndex destination) override {
+    used_disks_.insert(destination);
+  }
+
+ private:
+  std::set<DiskIndex> used_disks_;
+};
+
+TEST_F(RepairSchedulerTest, ChunksOfOneGroupAvoidTheirConflictsWhileTheyHaveAnotherDestination) {
+  ExclusiveAdvisor advisor;
+  RepairScheduler scheduler(catalog_, model_.GetPlacement(), queue_, budget_, &advisor);
+  for (ChunkId id = 1; id <= 9; ++id) {
+    queue_.PutChunk(id, kBlockBytes, {.sources = {0}, .kept_disks = {0, 1}});
+  }
+  std::vector<DiskIndex> destinations;
+  scheduler.StartPass(now_, {1, 1, 1, 1, 1});
+  while (const std::optional<RepairTask> task = scheduler.CreateTask(0)) {
+    destinations.insert(destinations.end(), task->chunk_ids.size(), task->destination.value());
+    budget_.GetPlannedRates().ReleaseRate(task->resources, task->bytes_per_second);
+  }
+  ASSERT_THAT(destinations, SizeIs(9));
+  destinations.resize(3);
+  EXPECT_THAT(destinations, ::testing::UnorderedElementsAre(2, 3, 4));
+}
+
 TEST_F(RepairSchedulerTest, ConcurrentTasksDivideTheRateAndOmitShortChunks) {
   for (ChunkId id = 1; id <= 4; ++id) {
     queue_.PutChunk(id, id == 1 ? kMiB : kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "master/control/placement/placement_policy.h"
+
+namespace rackfs {
+
+// Confines new chunks to a few sets of three servers at a time. Once sealed chunks have parity, a
+// simultaneous failure loses data only if it destroys a set that holds a chunk without parity, so
+// the risk follows the number of sets that were written recently. Performs no I/O.
+//
+// The base sets are used in turn, which gives the stripe planner members on distinct servers.
+// Further sets are used only while every earlier one is at its write rate.
+//
+// Lifetime: the arguments of the constructor must outlive it.
+class ActiveCopysets {
+ public:
+  using Placement = PlacementPolicy::Placement;
+
+  ActiveCopysets(const DiskCatalog& catalog, PlacementPolicy& policy)
+      : catalog_(catalog), policy_(policy) {}
+
+  // Adapts this and the scatter width of the policy to the number of chunks that wait for parity.
+  // It is nullopt if that is unknown or no chunk is being encoded, as it is initially.
+  void SetUnprotectedChunkCount(std::optional<uint64_t> chunk_count);
+
+  // Like PlacementPolicy::ChoosePlacement(), for a chunk of up to `chunk_bytes`.
+  absl::StatusOr<Placement> ChoosePlacement(TimePoint now, uint64_t chunk_bytes,
+                                            std::span<const DiskIndex> avoided_disks,
+                                            std::optional<RackIndex> writer_rack = {});
+
+ private:
+  struct Entry {
+    // One disk of each server.
+    Placement disks = {};
+    // Not positive if the entry is to be replaced.
+    int64_t remaining_bytes = 0;
+    TimePoint next_use_time;
+  };
+
+  // Returns nullopt if the entry is at its write rate, or cannot serve this writer.
+  std::optional<Placement> TryEntry(Entry& entry, TimePoint now, uint64_t chunk_bytes,
+                                    std::span<const DiskIndex> avoided_disks);
+  // Returns the least loaded disk of each server, or nullopt if the servers are no longer suitable.
+  std::optional<Placement> ChooseDisks(const Entry& entry) const;
+  DiskList ListWritableDisksOfServer(DiskIndex disk) const;
+
+  const DiskCatalog& catalog_;
+  PlacementPolicy& policy_;
+  // Zero while the policy alone places chunks.
+  size_t base_count_ = 0;
+  size_t next_base_index_ = 0;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace rackfs

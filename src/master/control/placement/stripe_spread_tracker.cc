@@ -1,0 +1,153 @@
+#include "master/control/placement/stripe_spread_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kRoundInterval = 1s;
+constexpr size_t kStripesPerStep = 8;
+constexpr size_t kStripesPerSlice = 8 * kStripesPerStep;
+constexpr size_t kWeakStripesPerRound = 256;
+
+}  // namespace
+
+Task<> StripeSpreadTracker::Run() {
+  const size_t shard_count = context_.GetState().GetStripes().GetShards().GetPageCount();
+  for (size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+    ScheduleShard(shard_index);
+    if (!co_await MeasureChangedStripes()) co_return;
+  }
+  has_measured_all_ = true;
+  // No change of a chunk reports that a disk has moved to another server, or that a stripe is gone.
+  for (size_t round = context_.runtime.GetRandomBelow(shard_count);
+       co_await context_.Sleep(kRoundInterval); ++round) {
+    ScheduleShard(round % shard_count);
+    ScheduleWeakStripes();
+    co_await MeasureChangedStripes();
+  }
+}
+
+void StripeSpreadTracker::RecordChunkChange(ChunkId chunk_id, bool has_running_task) {
+  if (!has_running_task) copy_destinations_.erase(chunk_id);
+  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
+    changed_stripe_ids_.insert(stripe->stripe_id);
+  }
+}
+
+DiskList StripeSpreadTracker::FindConflicts(ChunkId chunk_id, const DiskList& kept_disks,
+                                            const DiskList& candidates) const {
+  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+  if (stripe == nullptr || candidates.size() < 2) return {};
+  return FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
+                             GetCapacity().GetTargetSpread(stripe->chunk_ids.size()), kept_disks,
+                             candidates);
+}
+
+void StripeSpreadTracker::RecordCopy(ChunkId chunk_id, DiskIndex destination) {
+  copy_destinations_[chunk_id] = destination;
+}
+
+const SpreadCapacity& StripeSpreadTracker::GetCapacity() const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  if (std::exchange(capacity_version_, catalog.GetVersion()) != catalog.GetVersion()) {
+    capacity_.emplace(catalog);
+  }
+  return capacity_.value();
+}
+
+StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId chunk_id) const {
+  std::vector<ServerSet> members;
+  members.reserve(stripe.chunk_ids.size());
+  for (const ChunkId member_id : stripe.chunk_ids)
+    context_.GetChunks().PrefetchRecord(GetChunkSlot(member_id));
+  for (const ChunkId member_id : stripe.chunk_ids) {
+    if (member_id == chunk_id) continue;
+    DiskList disks;
+    for (const Replica& replica : context_.GetChunks().GetReplicas(member_id)) {
+      disks.push_back(DiskIndex{replica.disk_index});
+    }
+    if (const auto copy = copy_destinations_.find(member_id); copy != copy_destinations_.end()) {
+      disks.push_back(copy->second);
+    }
+    members.push_back(GetServerSet(context_.GetCatalog(), disks));
+  }
+  return StripeOccupancy(std::move(members));
+}
+
+bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks,
+                                      DiskIndex destination) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+  return stripe == nullptr || GetOccupancy(*stripe, chunk_id)
+                                      .RateReplica(GetServerSet(catalog, kept_disks),
+                                                   catalog.GetDisk(destination).server) >=
+                                  GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
+}
+
+std::optional<StripeSpread> StripeSpreadTracker::GetWeakestSpread() const {
+  const std::optional<StripeShape> shape = GetCapacity().ChooseShape();
+  if (!has_measured_all_ || (!shape && context_.GetState().GetStripes().GetStripeCount() == 0)) {
+    return std::nullopt;
+  }
+  const StripeSpread new_spread = shape ? shape->spread : StripeSpread::kDistinctServers;
+  for (size_t index = 0; index < static_cast<size_t>(new_spread); ++index) {
+    if (weak_stripe_counts_[index] > 0) return static_cast<StripeSpread>(index);
+  }
+  return new_spread;
+}
+
+Task<bool> StripeSpreadTracker::MeasureChangedStripes() {
+  // Stripes that keep changing must not prolong this call without end.
+  for (size_t count = changed_stripe_ids_.size(); count > 0 && context_.IsActive(); --count) {
+    MeasureStripe(changed_stripe_ids_.extract(changed_stripe_ids_.begin()).value());
+    if (++measurement_count_ % kStripesPerSlice == 0) {
+      co_await context_.EndSlice();
+    } else if (measurement_count_ % kStripesPerStep == 0) {
+      co_await context_.EndStep();
+    }
+  }
+  co_return context_.IsActive();
+}
+
+void StripeSpreadTracker::ScheduleShard(size_t shard_index) {
+  for (const auto& [stripe_id, stripe] :
+       context_.GetState().GetStripes().GetShards().GetPage(shard_index)) {
+    changed_stripe_ids_.insert(stripe_id);
+  }
+}
+
+void StripeSpreadTracker::ScheduleWeakStripes() {
+  auto entry = weak_stripes_.lower_bound(next_weak_stripe_id_);
+  for (size_t count = 0; count < kWeakStripesPerRound && entry != weak_stripes_.end(); ++count) {
+    changed_stripe_ids_.insert((entry++)->first);
+  }
+  next_weak_stripe_id_ = entry == weak_stripes_.end() ? 0 : entry->first;
+}
+
+void StripeSpreadTracker::MeasureStripe(StripeId stripe_id) {
+  if (const auto entry = weak_stripes_.extract(stripe_id)) {
+    --weak_stripe_counts_[static_cast<size_t>(entry.mapped())];
+  }
+  const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
+  if (stripe == nullptr || stripe->IsPending()) return;
+  const DiskCatalog& catalog = context_.GetCatalog();
+  std::vector<ServerSet> members;
+  for (const ChunkId chunk_id : stripe->chunk_ids) {
+    DiskList disks;
+    for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+      if (replica.state == ReplicaState::kGood &&
+          catalog.GetDisk(replica.disk_index).condition < DiskCondition::kDead) {
+        disks.push_back(DiskIndex{replica.disk_index});
+      }
+    }
+    members.push_back(GetServerSet(catalog, disks));
+  }
+  const StripeSpread spread = MeasureStripeSpread(members);
+  if (spread == StripeSpread::kDistinctServers) return;
+  weak_stripes_[stripe_id] = spread;
+  ++weak_stripe_counts_[static_cast<size_t>(spread)];
+}
+
+}  // namespace rackfs

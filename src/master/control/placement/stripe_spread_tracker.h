@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "master/control/leader_context.h"
+#include "master/control/placement/stripe_spread.h"
+#include "master/control/repair/destination_advisor.h"
+
+namespace rackfs {
+
+// Knows the spread of every committed stripe, and which destinations of a copy would weaken it.
+//
+// Thread ownership: belongs to the runtime of `context`, which must outlive it.
+class StripeSpreadTracker final : public DestinationAdvisor {
+ public:
+  explicit StripeSpreadTracker(LeaderContext& context) : context_(context) {}
+
+  // Measures all stripes, and then those that change. Requires that the disk catalog covers every
+  // disk with replicas. Returns after the end of the term.
+  Task<> Run();
+
+  // `has_running_task` may be true by mistake.
+  void RecordChunkChange(ChunkId chunk_id, bool has_running_task);
+
+  DiskList FindConflicts(ChunkId chunk_id, const DiskList& kept_disks,
+                         const DiskList& candidates) const override;
+  void RecordCopy(ChunkId chunk_id, DiskIndex destination) override;
+
+  // The reference is valid until the next change of the disk catalog.
+  const SpreadCapacity& GetCapacity() const;
+
+  // The servers of the members other than `chunk_id`, including the destinations of running copies.
+  StripeOccupancy GetOccupancy(const Stripe& stripe, ChunkId chunk_id) const;
+
+  // True if a copy beside `kept_disks` on `destination` has the target spread of the chunk's
+  // stripe, or the chunk has no stripe.
+  bool KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks, DiskIndex destination) const;
+
+  // The stripes below kDistinctServers, as of their latest measurement. Some may have been removed.
+  const absl::btree_map<StripeId, StripeSpread>& GetWeakStripes() const { return weak_stripes_; }
+
+  // Returns the weakest spread of the committed stripes and of a new one, which lags by up to a
+  // second. Returns nullopt until all stripes have been measured, or if there is neither.
+  std::optional<StripeSpread> GetWeakestSpread() const;
+
+ private:
+  // Returns false if the term has ended.
+  Task<bool> MeasureChangedStripes();
+  void ScheduleShard(size_t shard_index);
+  void ScheduleWeakStripes();
+  void MeasureStripe(StripeId stripe_id);
+
+  LeaderContext& context_;
+  mutable std::optional<SpreadCapacity> capacity_;
+  mutable uint64_t capacity_version_ = 0;
+  absl::btree_map<ChunkId, DiskIndex> copy_destinations_;
+  absl::btree_set<StripeId> changed_stripe_ids_;
+  absl::btree_map<StripeId, StripeSpread> weak_stripes_;
+  // Indexed by StripeSpread.
+  std::array<size_t, kStripeSpreadCount> weak_stripe_counts_ = {};
+  StripeId next_weak_stripe_id_ = 0;
+  size_t measurement_count_ = 0;
+  bool has_measured_all_ = false;
+};
+
+}  // namespace rackfs
