@@ -245,6 +245,21 @@ TEST_F(ExtentReaderTest, BlockThatIsDamagedOnAllLiveServersFailsWithoutWaitingFo
   EXPECT_LT(GetSecondsSince(start_time), 10);
 }
 
+TEST_F(ExtentReaderTest, ReadWhoseReplicasAreAllOnDeadServersFailsQuicklyUntilOneReturns) {
+  for (const ReplicaInfo& replica : replicas_) world_.GetHost(replica.server_name).CutPower();
+  world_.RunFor(1min);
+  const TimePoint start_time = world_.GetTime();
+
+  const absl::Status status = RunTask(core_.ReadFile("/file", {0, 1000})).status();
+
+  EXPECT_TRUE(IsRetryable(status)) << status;
+  EXPECT_THAT(status.ToString(), HasSubstr("no replica on a live server is intact"));
+  EXPECT_LT(GetSecondsSince(start_time), 5);
+  cluster_.StartNode(cluster_.GetNode(replicas_[0].server_name));
+  world_.RunFor(1s);
+  ExpectContent("/file", data_.GetView());
+}
+
 class UnencryptedTest : public ClientCoreTest {
  protected:
   UnencryptedTest() : ClientCoreTest({.use_encryption = false}) {}

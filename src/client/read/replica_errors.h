@@ -18,7 +18,7 @@ class ReplicaErrors {
   void AddError(const proto::ReplicaLocation& replica, const absl::Status& error) {
     if (IsReplicaDamage(error)) {
       damage_ = error;
-    } else if (replica.is_dead()) {
+    } else if (replica.is_dead() && !IsOverloaded(error)) {
       dead_replica_error_ = error;
     } else if (!IsOverloaded(transient_error_)) {
       transient_error_ = error;
@@ -27,14 +27,12 @@ class ReplicaErrors {
 
   bool HasTransientError() const { return !transient_error_.ok(); }
 
-  // Returns DataLoss or NotFound only if every replica is damaged or absent, and Aborted if the
-  // others are dead.
+  // Returns DataLoss or NotFound only if every replica is damaged or absent, and Aborted if all
+  // others are on servers that the masters have declared dead.
   absl::Status MergeErrors() const {
     if (HasTransientError()) return transient_error_;
-    if (dead_replica_error_.ok()) {
-      return damage_.ok() ? absl::DataLossError("the chunk has no replica") : damage_;
-    }
-    return damage_.ok() ? dead_replica_error_ : absl::AbortedError(dead_replica_error_.message());
+    if (!dead_replica_error_.ok()) return absl::AbortedError(dead_replica_error_.message());
+    return damage_.ok() ? absl::DataLossError("the chunk has no replica") : damage_;
   }
 
  private:
