@@ -21,8 +21,8 @@ contains that id, and repair trusts such a file like a listed one.
 
 **What remains.** The argument holds for chunks that were allocated below level 3. Their file is kept while the chunk is lost, and is
 used if other sources complete it. Take two clusters whose chunks have the same id, length and CRC, but different first halves, and give both the same truncated file.
-Their masters and disks are then identical, and the prefix is correct in only one. Serving it therefore gives a wrong answer in the other. On a listed disk that risk is
-[accepted](K8-replica-agrees-only-with-itself.md) while no replica is good, but not on a disk that an operator has attached. Small extents that lie wholly in the prefix and have their own CRC could be salvaged; that was not built.
+Their masters and disks are then identical, and the prefix is correct in only one. Serving it therefore gives a wrong answer in the other. The operator
+can [accept that risk](K8-replica-agrees-only-with-itself.md) with `repair.trust_legacy_replicas`. Small extents that lie wholly in the prefix and have their own CRC could be salvaged; that was not built.
 
 **Cost.** None measured.
 

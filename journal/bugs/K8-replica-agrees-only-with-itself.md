@@ -23,13 +23,18 @@ sector in the last replica of an open chunk (`bad_sector_hides_open_chunk.py`). 
 but the third has no fix: [no rule](K5-salvage-ignores-sources.md) can serve the cluster's own damaged file and refuse the same file of another. Those faults are far likelier than an
 operator's copy of a damaged file from another cluster.
 
-**What stays of it.** A read token of such a chunk lists the reachable disks with a good replica, and a file that cannot be compared is refused while another disk is listed. That loses no data.
+**A fourth fix, replaced.** A read token of such a chunk listed the reachable disks with a good replica, and a file that could not be compared was refused while another
+disk was listed. While no other replica was good, the file was served on trust, which could return another cluster's bytes.
 
-**What remains.** While no other replica is good, such a file is served on trust. At level 3, a foreign file of the same slot has the same id with a probability of 2^-23.
+**The fifth fix.** Only the operator knows whether a disk can hold files of another cluster, so `repair.trust_legacy_replicas` asks. By default, reads and compaction refuse
+such a file, and the error names the setting. Repair still keeps and spreads its intact blocks, so the three faults above cost a restart of the masters instead of data. With the setting, an old id
+counts like a random one everywhere, which also salvages a truncated file on an unexpected disk. The token says "trusted", not "refuse", so a token of an older master is safe.
+
+**What remains.** At level 3, a foreign file of the same slot has the same id with a probability of 2^-23.
 
 **Cost.** A token grows by about 20 bytes, and the first read of a replica after it is opened combines one checksum for each 64
 KiB. Neither was timed. Masters and chunkservers must both run 0.3.0.
 
 **Tests.** `ReplicaContentTest.RangeReadFailsIfEveryReplicaHasOtherContent` and `RangeReadsUseTheCorrectReplica` failed before the
-fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix, and its variant at level 2 still is.
+fix. The script shows 0 of 30 wrong reads. `test_range_read_refuses_a_damaged_file_of_another_cluster` was an expected failure before the second fix, and its variant in `test_legacy_replicas.py` before the fifth.
 `SalvageTest.ShortReplicaWithOtherContentIsNotServedBesideAGoodOne` and `ServesThePrefixOfATruncatedLastReplicaAtLevel2` cover both sides of the last rule.

@@ -29,6 +29,8 @@ struct VerifiedRange {
   bool is_corrupt = false;
   // As in the reply.
   bool prefers_large_reads = false;
+  bool has_seeks = false;
+  uint64_t bandwidth = 0;
 };
 
 // Checks the identity and block checksums of a reply to a read of [offset, offset + length).

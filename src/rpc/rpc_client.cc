@@ -37,6 +37,13 @@ class RpcClient::ConnectionPool {
     return position != index_.end() && position->second->connection->IsReceivingPayloads();
   }
 
+  std::optional<Duration> GetRoundTripTime(const Address& address) const {
+    const auto position = silence_detectors_.find(address);
+    const auto detector = position == silence_detectors_.end() ? nullptr : position->second.lock();
+    if (!detector) return std::nullopt;
+    return detector->GetRoundTripTime();
+  }
+
  private:
   struct Entry {
     Address address;
@@ -103,6 +110,10 @@ RpcClient::~RpcClient() = default;
 
 bool RpcClient::IsReceivingPayloads(const Address& address, uint32_t lane) const {
   return pool_->IsReceivingPayloads(address, lane);
+}
+
+std::optional<Duration> RpcClient::GetRoundTripTime(const Address& address) const {
+  return pool_->GetRoundTripTime(address);
 }
 
 Task<absl::StatusOr<Buffer>> RpcClient::CallUntyped(uint16_t method_id, const char* method_name,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <absl/status/statusor.h>
@@ -79,6 +80,9 @@ class RpcClient {
   // Returns true if reply payloads keep the connection busy, so that its calls wait for the
   // network.
   bool IsReceivingPayloads(const Address& address, uint32_t lane) const;
+
+  // Returns the latest estimate of the transport, or nullopt without a connection to `address`.
+  std::optional<Duration> GetRoundTripTime(const Address& address) const;
 
  private:
   class ConnectionPool;

@@ -10,8 +10,6 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import KIB, MIB, generate_bytes, wait_until
 from replica_damage import overwrite_bytes
-from test_compaction import truncate_file_before_a_lost_header
-from test_upgrade import get_release_binary
 
 # Not strict, because a stall can change how files are divided into chunks.
 pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=False)]
@@ -46,12 +44,6 @@ def small_disk_cluster(cluster):
             stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
         yield cluster
         cluster.stop_nodes()
-
-
-def test_truncated_file_at_level_2_leaves_a_chunk_with_a_lost_header(cluster):
-    truncate_file_before_a_lost_header(cluster, get_release_binary("0.2.0"))
-
-    check_command_succeeds(cluster, "fsck", "/file")
 
 
 @pytest.mark.root

@@ -85,9 +85,3 @@ def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
 def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_audit_at_level_2_reports_a_zeroed_end(measure_scenario):
-    damaged_count = measure_scenario("AuditOfAZeroedEndOfAnOldOpenReplica", "damaged_count")
-    check_promise(damaged_count == 1, "audit accepts a replica whose last record is zeroed")

@@ -52,8 +52,9 @@ Task<absl::StatusOr<DuplicateSet::Files>> SelectFiles(ServedDisk& disk,
                         co_await MatchCommittedChunk(**replica, committed));
     const bool is_different = match == ContentMatch::kDifferent;
     if (is_different) disk.store.ReportDamage(**replica);
-    const bool may_be_foreign =
-        match == ContentMatch::kUnknown && !IsClusterSpecific(request.chunk_id());
+    const bool may_be_foreign = match == ContentMatch::kUnknown &&
+                                !IsClusterSpecific(request.chunk_id()) &&
+                                !request.trusts_legacy_replicas();
     // A short replica may be a prefix, which the CRC of a complete copy can confirm.
     if ((is_different && ((*replica)->length >= committed.length() || !files.empty())) ||
         ((is_different || may_be_foreign) && request.has_required_chunk())) {

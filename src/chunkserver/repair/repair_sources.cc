@@ -181,6 +181,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   if (max_file_bytes_) request.set_max_file_bytes(*max_file_bytes_);
   if (requires_committed_checksums_ && source.location.is_suspect()) {
     *request.mutable_required_chunk() = committed_;
+    request.set_trusts_legacy_replicas(trusts_legacy_replicas_);
   } else if (committed_.length() > 0) {
     *request.mutable_committed_chunk() = committed_;
   }

@@ -74,8 +74,10 @@ class RepairSources {
 
   // From now on, ignores a suspect remote source unless it satisfies
   // FetchReplicaRequest.required_chunk.
-  void RequireCommittedChecksums(const proto::ChunkSummary& committed) {
+  void RequireCommittedChecksums(const proto::ChunkSummary& committed,
+                                 bool trusts_legacy_replicas = false) {
     committed_ = committed;
+    trusts_legacy_replicas_ = trusts_legacy_replicas;
     requires_committed_checksums_ = true;
   }
 
@@ -130,6 +132,7 @@ class RepairSources {
   // Empty if it is not known.
   proto::ChunkSummary committed_;
   bool requires_committed_checksums_ = false;
+  bool trusts_legacy_replicas_ = false;
   // The latest range that no source could supply.
   uint64_t unreadable_offset_ = 0;
   uint64_t unreadable_end_ = 0;

@@ -88,7 +88,7 @@ Task<> ReplicaAssembler::FetchRange(const Piece& piece, uint64_t offset, Buffer 
                         deadline_);
   if (piece.has_required_chunk()) {
     remote_sources.front().location.set_is_suspect(true);
-    sources.RequireCommittedChecksums(piece.required_chunk());
+    sources.RequireCommittedChecksums(piece.required_chunk(), piece.trusts_legacy_replicas());
   }
   const absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, output.size());
   permit.reset();

@@ -8,7 +8,6 @@
 #include "chunkserver/disk/disk_identity.h"
 #include "chunkserver/replica/replica_format.h"
 #include "chunkserver/replica/replica_inspector.h"
-#include "common/chunk_generation.h"
 
 namespace rackfs {
 namespace {
@@ -39,13 +38,11 @@ Task<absl::StatusOr<ReplicaName>> FindReplicaName(Disk& disk, ChunkId chunk_id) 
 
 // The scan of an unsealed file takes a destroyed last header for the end of the file. Returns true
 // if the last record is followed by anything but a fill, an index, or a record that is newer than
-// the scan. An append that a power cut has interrupted can leave the same bytes.
+// the scan. An append that a power cut has interrupted can leave the same bytes, and so can the
+// zero padding of release 0.2.0 until the replica is sealed.
 Task<absl::StatusOr<bool>> HasHeaderlessData(const ReplicaFile& replica) {
   Device& device = replica.device;
   const uint64_t offset = replica.index.GetFileEnd();
-  // Only a chunk that was allocated below feature level 3 can have a writer of an earlier release.
-  const bool may_have_zero_fill =
-      !IsClusterSpecific(replica.chunk_id) && offset > kMinSmallRunBytes;
   for (int attempt = 1;; ++attempt) {
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
@@ -53,7 +50,6 @@ Task<absl::StatusOr<bool>> HasHeaderlessData(const ReplicaFile& replica) {
                                     IoPriority::kBackground));
     const std::string_view bytes = sectors.GetView();
     if (bytes.find_first_not_of(kFillByte) == std::string_view::npos ||
-        (may_have_zero_fill && bytes.find_first_not_of('\0') == std::string_view::npos) ||
         StartsRecordOrIndex(replica.chunk_id, offset, bytes.substr(0, kSectorBytes))) {
       co_return false;
     }

@@ -113,8 +113,13 @@ TEST_F(OpenReplicaTest, AuditReportsDataAfterAZeroedLastHeader) {
 
 TEST_F(OpenReplicaTest, AuditReportsAZeroedLastRecordOfOneSector) {
   // The first fill follows record 9, and record 18 overwrites its last sector.
-  for (const auto& [chunk_id, record_count] : std::initializer_list<std::pair<ChunkId, size_t>>{
-           {1, 1}, {2, 5}, {3, 12}, {kMinRandomGeneration, 18}, {kMinRandomGeneration + 1, 19}}) {
+  for (const auto& [chunk_id, record_count] :
+       std::initializer_list<std::pair<ChunkId, size_t>>{{1, 1},
+                                                         {2, 5},
+                                                         {3, 12},
+                                                         {4, 18},
+                                                         {kMinRandomGeneration, 18},
+                                                         {kMinRandomGeneration + 1, 19}}) {
     const TestChunk chunk = WriteChunk({&first_}, {chunk_id, std::string(record_count, 'x')}, 1);
     const std::string path = first_.FindReplicaPath(chunk);
     EXPECT_FALSE(HasDamagedMetadataInAudit()) << record_count;
@@ -125,12 +130,11 @@ TEST_F(OpenReplicaTest, AuditReportsAZeroedLastRecordOfOneSector) {
   }
 }
 
-TEST_F(OpenReplicaTest, AuditAcceptsTheZeroFillOfAnEarlierRelease) {
+TEST_F(OpenReplicaTest, AuditReportsAZeroedEndOfAReplicaWithALegacyId) {
   const std::string path = first_.FindReplicaPath(WriteChunk({&first_}, MakeChunk(12), 1));
-  const size_t fill_bytes = first_.disk->ReadFile(path)->size() - 12 * kSectorBytes;
-  ASSERT_GT(fill_bytes, 0);
-  ASSERT_OK(first_.disk->OverwriteBytes(path, 12 * kSectorBytes, std::string(fill_bytes, 0)));
-  EXPECT_FALSE(HasDamagedMetadataInAudit());
+  const size_t zeroed_bytes = first_.disk->ReadFile(path)->size() - 11 * kSectorBytes;
+  ASSERT_OK(first_.disk->OverwriteBytes(path, 11 * kSectorBytes, std::string(zeroed_bytes, 0)));
+  EXPECT_TRUE(HasDamagedMetadataInAudit());
 }
 
 TEST_F(OpenReplicaTest, TokenOfAnEarlierBootCreatesNoReplica) {

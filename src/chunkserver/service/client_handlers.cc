@@ -8,6 +8,7 @@
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/chunk_token.h"
+#include "common/chunk_generation.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -45,21 +46,25 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
 }
 
 // Returns DataLoss if `replica` contradicts the token of `read`, or if it could be another
-// cluster's file and another disk has a good replica. The arguments must outlive the task.
+// cluster's file. The arguments must outlive the task.
 Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
   CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
-  const bool needs_match = std::ranges::any_of(read.grant.good_disk_ids(),
-                                               [&](DiskId id) { return id != read.disk->id; });
+  const bool needs_match = read.grant.has_committed_chunk() &&
+                           !IsClusterSpecific(replica.chunk_id) &&
+                           !read.grant.trusts_legacy_replicas();
   if (match == ContentMatch::kEqual || (match == ContentMatch::kUnknown && !needs_match)) {
     co_return absl::OkStatus();
   }
   // A longer prefix may belong to a token from before a restore of the masters.
   if (replica.length >= read.grant.committed_chunk().length())
     read.disk->store.ReportDamage(replica);
-  co_return absl::DataLossError(
-      absl::StrFormat("replica %s the committed checksum: chunk_id=%016x disk_id=%016x",
-                      match == ContentMatch::kDifferent ? "contradicts" : "cannot be compared with",
-                      replica.chunk_id, read.disk->id));
+  co_return absl::DataLossError(absl::StrFormat(
+      "%s: chunk_id=%016x disk_id=%016x",
+      match == ContentMatch::kDifferent
+          ? "replica contradicts the committed checksum"
+          : "damaged replica of a chunk from before feature level 3 may belong to another cluster; "
+            "set repair.trust_legacy_replicas=true on the masters to read its intact blocks",
+      replica.chunk_id, read.disk->id));
 }
 
 uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
@@ -108,7 +113,11 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
                                          context.has_own_pool ? 0 : EstimateReadBytes(header)));
   CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadGrantedRange(server, context, read, header));
   server.client_reads.AddBytes(range.data.size());
-  co_return MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
+  auto reply = MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
+  const BandwidthSettings& bandwidth = server.options.bandwidth;
+  reply.header.set_bandwidth(std::min(bandwidth.host_bandwidth, bandwidth.disk_bandwidth));
+  reply.header.set_has_seeks(read.disk->device.GetQueue().GetScheduler().IsSpinning());
+  co_return reply;
 }
 
 Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(

@@ -257,6 +257,9 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
   if (position.disk->device.GetQueue().GetScheduler().IsSpinning()) {
     reply.header.set_has_slow_syncs(true);
   }
+  const BandwidthSettings& bandwidth = server.options.bandwidth;
+  reply.header.set_bandwidth(std::min({bandwidth.host_bandwidth, bandwidth.disk_bandwidth,
+                                       position.IsLast() ? UINT64_MAX : reply.header.bandwidth()}));
   co_return reply;
 }
 

@@ -136,6 +136,7 @@ std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
     piece.mutable_source()->set_disk_id(context_.GetDiskId(disk));
     piece.mutable_source()->set_address(context_.GetServers().GetServerOfDisk(disk).address);
     if (required_chunk) *piece.mutable_required_chunk() = *required_chunk;
+    piece.set_trusts_legacy_replicas(context_.settings.trust_legacy_replicas);
     max_bytes -= piece.length();
     if (std::ranges::find(disks, disk) == disks.end()) disks.push_back(disk);
   }

@@ -33,6 +33,11 @@ void ControlSettings::Register(SettingsRegistry& registry) {
   registry.AddRate("scrub.min_rate", &scrub_min_rate,
                    "Least mean rate at which a disk is scrubbed. A disk that holds too little data "
                    "for this rate is verified more often than scrub.period requires.");
+  registry.AddFlag(
+      "repair.trust_legacy_replicas", &trust_legacy_replicas,
+      "Lets reads, repair and compaction use a replica file that has lost checksums "
+      "although its chunk is from before feature level 3. Set it only if no disk holds "
+      "files of another cluster.");
   registry.AddFlag("chunkserver.enable_pacing", &enable_pacing,
                    "Enforces the rates of repair and scrub requests and the 25% cap. Disable it "
                    "only as the control of a test.");

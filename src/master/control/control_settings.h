@@ -25,6 +25,10 @@ struct ControlSettings {
   // it is full. Zero by default, because the deadline does not need those reads; set it to size or
   // burn in a new cluster. See journal/scrub-pacing.md.
   uint64_t scrub_min_rate = 0;
+  // Makes the intact blocks of a damaged chunk from before feature level 3 readable. Off by
+  // default, because such a file cannot be told from another cluster's; set it for a salvage if no
+  // disk holds files of another cluster. See journal/bugs/K8-replica-agrees-only-with-itself.md.
+  bool trust_legacy_replicas = false;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
   HandoverOptions handover;

@@ -85,11 +85,6 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
                                   location.disk_id());
     location.set_is_suspect(state != kGoodState || is_disk_unhealthy);
     location.set_is_dead(!GetServers().IsDiskAvailable(replica.disk_index));
-    if (!IsClusterSpecific(chunk_id) && replica.state == ReplicaState::kGood &&
-        !location.is_dead() &&
-        !IsServerSilent(GetServers().GetDisk(replica.disk_index).server_index)) {
-      grant.add_good_disk_ids(location.disk_id());
-    }
     if (!include_details) continue;
     location.set_server_name(GetServers().GetServerOfDisk(replica.disk_index).name);
     location.set_disk_path(GetServers().GetDisk(replica.disk_index).path);
@@ -107,6 +102,7 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
   const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(chunk_id);
   grant.mutable_committed_chunk()->set_length(chunk.length);
   grant.mutable_committed_chunk()->set_crc32c(chunk.crc32c);
+  grant.set_trusts_legacy_replicas(settings_.control.trust_legacy_replicas);
   if (stripe != nullptr) AddDecoders(*stripe, extent, grant);
   extent.set_read_token(SignGrant(std::move(grant)));
 }

@@ -89,12 +89,12 @@ def truncate_file_before_a_lost_header(cluster, initial_binary):
     cluster.start_nodes()
     cluster.run_command("truncate", "/file", "--size", 100 * KIB)
     cluster.try_command("fsck", "--deep")
-    assert cluster.read_file("/file") == content[:100 * KIB]
     return content[:100 * KIB]
 
 
 def test_truncated_file_leaves_a_chunk_with_a_lost_header(cluster):
     content = truncate_file_before_a_lost_header(cluster, BINARY)
+    assert cluster.read_file("/file") == content
 
     wait_until(lambda: not cluster.find_underreplicated_chunks(["/file"]))
     cluster.run_command("fsck", "--deep", "/file")

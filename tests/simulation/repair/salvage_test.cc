@@ -198,6 +198,7 @@ INSTANTIATE_TEST_SUITE_P(, PartialCopyAtLevelTest,
 
 TEST_P(PartialCopyAtLevelTest, SpreadsTheIntactBlocksOfADamagedLastReplicaAndLaterCompletesThem) {
   options_.master.control.initial_feature_level = GetParam();
+  options_.master.control.trust_legacy_replicas = GetParam() < kFeatureLevel3;
   StartSevenRacks();
   const Nodes holders = SelectHolders();
   DamageReplica(*holders[0], 5 * kBlockBytes + 100);
@@ -359,6 +360,7 @@ TEST_F(SalvageTest, ShortReplicaWithOtherContentIsNotServedBesideAGoodOne) {
 }
 
 TEST_F(SalvageTest, ServesThePrefixOfATruncatedLastReplicaAtLevel2) {
+  options_.master.control.trust_legacy_replicas = true;
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartSevenRacks();
   ServerNode& survivor = *SelectHolders().front();

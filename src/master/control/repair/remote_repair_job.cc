@@ -90,8 +90,12 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
     return context_.GetChunks().FindReplica(chunk.chunk_id(), *task_.destination) ==
            ReplicaState::kDamaged;
   };
+  // Any file with such an id is taken to belong to this cluster.
+  const auto has_trusted_id = [&](const proto::ChunkSummary& chunk) {
+    return IsClusterSpecific(chunk.chunk_id()) || context_.settings.trust_legacy_replicas;
+  };
   request.set_has_listed_replicas(std::ranges::all_of(request.chunks(), [&](const auto& chunk) {
-    return is_listed(chunk) || IsClusterSpecific(chunk.chunk_id());
+    return is_listed(chunk) || has_trusted_id(chunk);
   }));
   if (task_.stripe != nullptr) *request.mutable_stripe() = *task_.stripe;
   request.set_expects_slow_sources(task_.request.expects_slow_sources);
@@ -111,7 +115,7 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
     location.set_is_suspect(std::ranges::any_of(request.chunks(), [&](const auto& chunk) {
       // A deletion with a length is that of a trimmed replica, which belongs to this cluster.
       const auto deletion = deletions.find(chunk.chunk_id());
-      return !IsClusterSpecific(chunk.chunk_id()) &&
+      return !has_trusted_id(chunk) &&
              !context_.GetChunks().FindReplica(chunk.chunk_id(), source) &&
              (deletion == deletions.end() || deletion->second.length == 0);
     }));
