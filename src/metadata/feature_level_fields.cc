@@ -5,7 +5,9 @@
 #include <initializer_list>
 
 #include <absl/container/flat_hash_map.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/unknown_field_set.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "common/check.h"
 #include "proto/command.pb.h"
@@ -118,6 +120,31 @@ bool IsRemoved(const UnknownField& value, const FieldDescriptor* field, FeatureL
   return GetFieldLevel(field) > level && value.type() != UnknownField::TYPE_GROUP;
 }
 
+// Returns true only if `bytes` is well formed and has no field above `level`. Unlike a parse, it
+// allocates nothing.
+bool HasOnlyFieldsOfLevel(const Descriptor* type, std::string_view bytes, FeatureLevel level) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  while (!input.ExpectAtEnd()) {
+    const uint32_t tag = input.ReadTag();
+    const FieldDescriptor* field = type->FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
+    if (GetFieldLevel(field) > level) return false;
+    if (WireFormatLite::GetTagWireType(tag) != WireFormatLite::WIRETYPE_LENGTH_DELIMITED ||
+        FindLevel(GetSchema().enclosed_levels, field) <= level) {
+      if (!WireFormatLite::SkipField(&input, tag)) return false;
+      continue;
+    }
+    int length = 0;
+    if (!input.ReadVarintSizeAsInt(&length)) return false;
+    const std::string_view value = bytes.substr(input.CurrentPosition(), length);
+    if (!input.Skip(length) || !HasOnlyFieldsOfLevel(field->message_type(), value, level)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 FeatureLevel GetFieldLevel(const FieldDescriptor* field) {
@@ -126,7 +153,7 @@ FeatureLevel GetFieldLevel(const FieldDescriptor* field) {
 
 std::optional<std::string> RemoveFieldsAboveLevel(const Descriptor* type, std::string_view bytes,
                                                   FeatureLevel level) {
-  if (level >= kMaxFeatureLevel) return std::nullopt;
+  if (level >= kMaxFeatureLevel || HasOnlyFieldsOfLevel(type, bytes, level)) return std::nullopt;
   // Keeps the order of the fields, which selects the member of a oneof.
   google::protobuf::UnknownFieldSet values;
   if (!values.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return std::nullopt;
