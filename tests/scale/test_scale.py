@@ -54,10 +54,13 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
 
 
 @pytest.mark.timed
-def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent(create_scenarios):
+@pytest.mark.parametrize("parity", [0, 1])
+def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent_and_stripe(create_scenarios,
+                                                                                parity):
     extent_bytes = 20
+    stripe_member_bytes = 20 * parity
     shapes = [Shape(racks=20, servers_per_rack=10, teams=50, files_per_team=1000,
-                    chunks_per_file=count) for count in (20, 100)]
+                    chunks_per_file=count, parity=parity) for count in (20, 100)]
     small, large = (create_scenarios(shape).run_one_master()["resident_bytes"] for shape in shapes)
     added_chunk_count = shapes[1].get_chunk_count() - shapes[0].get_chunk_count()
-    assert (large - small) / added_chunk_count - extent_bytes <= 64
+    assert (large - small) / added_chunk_count - extent_bytes - stripe_member_bytes <= 64
