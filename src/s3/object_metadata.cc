@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 
 #include "common/constants.h"
 #include "common/status.h"
@@ -19,6 +21,8 @@ namespace {
 
 // "1 SIZE MODIFICATION_TIME ETAG [ALGORITHM CHECKSUM]", where 1 is the format version.
 constexpr const char* kDigestAttribute = "s3.digest";
+// Seconds since the epoch in decimal, as rclone and s3fs write them.
+constexpr const char* kModificationTimeAttribute = "s3.header.x-amz-meta-mtime";
 // The rest is left for the digest and for other interfaces.
 constexpr size_t kMaxHeaderAttributeBytes = kMaxAttributeBytes - kKiB;
 // Of the 256 attributes of a file, a completed upload needs three for itself.
@@ -38,6 +42,13 @@ bool HasContentChanged(const FileInfo& file) {
   return digest != file.attributes.end() &&
          (file.rewrite_version != 0 ||
           !digest->second.starts_with(absl::StrFormat("1 %d ", file.size)));
+}
+
+std::string FormatModificationTime(int64_t time_unix_ns) {
+  constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+  return absl::StrFormat("%s%d.%09d", time_unix_ns < 0 ? "-" : "",
+                         std::abs(time_unix_ns / kNanosecondsPerSecond),
+                         std::abs(time_unix_ns % kNanosecondsPerSecond));
 }
 
 // aws-chunked describes the request, not the object.
@@ -154,7 +165,23 @@ Attributes SelectCurrentHeaders(const FileInfo& file) {
       return attribute.first.substr(kHeaderAttributePrefix.size()).starts_with("x-amz-meta-");
     });
   }
+  // Another interface has written the file or set its time, which Last-Modified does not show.
+  if (!file.is_directory && !FindPublishedDigest(file)) {
+    attributes[kModificationTimeAttribute] = FormatModificationTime(file.modification_time_unix_ns);
+  }
   return attributes;
+}
+
+std::optional<int64_t> FindModificationTimeUnixNs(const Attributes& attributes) {
+  const auto attribute = attributes.find(kModificationTimeAttribute);
+  absl::Duration time;
+  if (attribute == attributes.end() ||
+      attribute->second.find_first_not_of("-.0123456789") != std::string::npos ||
+      !absl::ParseDuration(attribute->second + "s", &time) ||
+      absl::AbsDuration(time) > absl::Nanoseconds(INT64_MAX)) {
+    return std::nullopt;
+  }
+  return absl::ToInt64Nanoseconds(time);
 }
 
 http::Fields DecodeHeaders(const Attributes& attributes) {

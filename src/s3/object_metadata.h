@@ -57,6 +57,8 @@ Attributes SelectHeaderAttributes(const Attributes& attributes);
 // Returns those of `file`, without the user metadata if another interface has changed the content
 // that it describes.
 Attributes SelectCurrentHeaders(const FileInfo& file);
+// Returns the value of x-amz-meta-mtime, unless it is absent, malformed or out of range.
+std::optional<int64_t> FindModificationTimeUnixNs(const Attributes& attributes);
 http::Fields DecodeHeaders(const Attributes& attributes);
 
 // Returns the ETag header and the checksum headers.

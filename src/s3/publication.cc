@@ -57,7 +57,8 @@ absl::StatusOr<PublishOptions> FencePublication(const Context& context, PublishO
     target.absent_since_version = GetDetail(entry.status(), ErrorDetail::kNamespaceVersion);
   }
   RETURN_IF_ERROR(CheckClientConnected(context));
-  target.modification_time_unix_ns = absl::GetCurrentTimeNanos();
+  target.modification_time_unix_ns =
+      FindModificationTimeUnixNs(target.attributes).value_or(absl::GetCurrentTimeNanos());
   return target;
 }
 

@@ -65,6 +65,8 @@ void AddStatCommand(Command& root) {
     ASSIGN_OR_RETURN(const FileInfo file,
                      client.GetFileInfo(path, {.include_verification_time = true}).Get());
     Json report = ConvertEntryToJson(path, file);
+    if (is_json)
+      report["modification_time_unix_ns"] = std::to_string(file.modification_time_unix_ns);
     report["file_id"] = std::to_string(file.file_id);
     if (file.is_directory) {
       report["file_count"] = file.file_count;

@@ -156,16 +156,37 @@ def test_replacement_by_an_older_file_advances_last_modified(shared_cluster, s3,
 @pytest.mark.parametrize("arguments", [("append",), ("write", "--offset=0")])
 def test_user_metadata_ends_with_its_content(shared_cluster, s3, bucket, arguments):
     name = {"Bucket": bucket, "Key": "key"}
-    s3.put_object(**name, Body=b"old", Metadata={"mtime": "1"}, ContentType="text/plain")
+    s3.put_object(**name, Body=b"old", Metadata={"mtime": "1", "md5": "x"},
+                  ContentType="text/plain")
     shared_cluster.run_command("attributes", f"/{bucket}/key", "--set", "other=1")
-    assert s3.head_object(**name)["Metadata"] == {"mtime": "1"}
+    assert s3.head_object(**name)["Metadata"] == {"mtime": "1", "md5": "x"}
 
     shared_cluster.run_command(*arguments, "-", f"/{bucket}/key", stdin=b"new")
 
+    time_ns = shared_cluster.get_report("stat", f"/{bucket}/key")["modification_time_unix_ns"]
     s3.copy_object(Bucket=bucket, Key="copy", CopySource=name)
     for key in ("key", "copy"):
         response = s3.head_object(Bucket=bucket, Key=key)
-        assert (response["Metadata"], response["ContentType"]) == ({}, "text/plain")
+        assert response["Metadata"] == {"mtime": f"{time_ns[:-9]}.{time_ns[-9:]}"}
+        assert response["ContentType"] == "text/plain"
+
+
+@pytest.mark.parametrize("value", ["", "soon", "1e9", "1700000000000", "1.2.3", "1h1"])
+def test_invalid_modification_time_is_only_metadata(shared_cluster, s3, bucket, value):
+    start_time_ns = time.time_ns()
+    s3.put_object(Bucket=bucket, Key="key", Body=b"1", Metadata={"mtime": value})
+    assert s3.head_object(Bucket=bucket, Key="key")["Metadata"] == {"mtime": value}
+    report = shared_cluster.get_report("stat", f"/{bucket}/key")
+    assert start_time_ns <= int(report["modification_time_unix_ns"]) <= time.time_ns()
+
+
+@pytest.mark.root
+def test_object_has_the_modification_time_of_the_mount(s3, bucket, mount):
+    s3.put_object(Bucket=bucket, Key="key", Body=b"1", Metadata={"mtime": "1000.5", "camera": "7"})
+    assert (mount / "key").stat().st_mtime_ns == 1000_500_000_000
+    os.utime(mount / "key", ns=(2000_000_000_001,) * 2)
+    assert s3.head_object(Bucket=bucket, Key="key")["Metadata"] == {
+        "mtime": "2000.000000001", "camera": "7"}
 
 
 def run_beside(change, check, count):

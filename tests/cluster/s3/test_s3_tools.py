@@ -159,6 +159,27 @@ def test_rclone(cluster, tools, source_tree, tmp_path):
     tools.run_tool("rclone", "check", "source", "remote:bucket/native")
 
 
+def test_rclone_and_the_other_interfaces_agree_on_times(cluster, tools, tmp_path):
+    def get_times(directory):
+        return {path.name: path.stat().st_mtime_ns for path in (tmp_path / directory).iterdir()}
+
+    (tmp_path / "source").mkdir()
+    for name, size, time_ns in (("small", 1, 10**18 + 1), ("multipart", 6 * MIB, 10**18 + 2),
+                                ("before-epoch", 1, -1_500_000_000)):
+        (tmp_path / "source" / name).write_bytes(bytes(size))
+        os.utime(tmp_path / "source" / name, ns=(time_ns, time_ns))
+    upload = "rclone", "sync", "--s3-upload-cutoff=5M", "source", "remote:bucket/s3"
+    tools.run_tool(*upload)
+    os.utime(tmp_path / "source/small", ns=(10**18 + 3,) * 2)
+    tools.run_tool(*upload)
+    cluster.run_command("get", "-r", "/bucket/s3", tmp_path / "native")
+    assert get_times("native") == get_times("source")
+
+    cluster.run_command("put", "-r", tmp_path / "source", "/bucket/native")
+    tools.run_tool("rclone", "sync", "remote:bucket/native", "copy")
+    assert get_times("copy") == get_times("source")
+
+
 def test_restic(tools, source_tree, tmp_path):
     tools.run_tool("restic", "init")
     tools.run_tool_with_rack_loss("restic", "backup", "source")
