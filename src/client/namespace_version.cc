@@ -12,15 +12,23 @@ constexpr uint64_t kLogIndexVersionFlag = uint64_t{1} << 63;
 
 }  // namespace
 
-absl::StatusOr<uint64_t> FetchNamespaceVersion(Client& client) {
-  // No directory has this id. Level 1 refuses the syntax of a relative path.
-  const absl::Status status = client.GetFileInfo(MakeRelativePath(0, "")).Get().status();
-  if (!absl::IsNotFound(status) && !absl::IsInvalidArgument(status)) RETURN_IF_ERROR(status);
-  const std::optional<uint64_t> version = GetDetail(status, ErrorDetail::kNamespaceVersion);
+// No directory has this id.
+std::string GetVersionProbePath() { return MakeRelativePath(0, ""); }
+
+absl::StatusOr<uint64_t> ParseNamespaceVersion(const absl::Status& probe_status) {
+  // Level 1 refuses the syntax of a relative path.
+  if (!absl::IsNotFound(probe_status) && !absl::IsInvalidArgument(probe_status)) {
+    RETURN_IF_ERROR(probe_status);
+  }
+  const std::optional<uint64_t> version = GetDetail(probe_status, ErrorDetail::kNamespaceVersion);
   if (version && (*version & kLogIndexVersionFlag) == 0) return *version;
   return absl::FailedPreconditionError(
       "this client needs feature level 3; upgrade the servers, or run `rackfs "
       "raise-feature-level 3`");
+}
+
+absl::StatusOr<uint64_t> FetchNamespaceVersion(Client& client) {
+  return ParseNamespaceVersion(client.GetFileInfo(GetVersionProbePath()).Get().status());
 }
 
 }  // namespace rackfs

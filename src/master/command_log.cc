@@ -82,7 +82,22 @@ uint64_t CommandLog::GetClientRequestCount() const {
 absl::Status CommandLog::AdmitLeaderRequest(const RequestContext& context) {
   // The masters' own dashboards and relayed requests show no route from a client.
   if (!context.principal.is_server && !context.is_relayed) ++client_request_count_;
-  return CheckLeadership();
+  RETURN_IF_ERROR(CheckLeadership());
+  return CheckClientRelease(context);
+}
+
+absl::Status CommandLog::CheckClientRelease(const RequestContext& context) const {
+  if (!context.lacks_feature_level) return absl::OkStatus();
+  const bool has_level_4 = GetClusterState().HasFeatureLevel(kFeatureLevel4);
+  if (!has_level_4 && GetHistoryVersion() == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("upgrade this client to release 0.4.0 or later, because the cluster %s",
+                      has_level_4 ? "has feature level 4" : "has been restored"));
+}
+
+absl::Status CommandLog::AdmitQuery(const RequestContext& context) const {
+  RETURN_IF_ERROR(CheckAdmitsQueries(GetRestoreState(), NeedsMigration()));
+  return CheckClientRelease(context);
 }
 
 absl::Status CommandLog::CheckLeadership() const {

@@ -62,7 +62,16 @@ class CommandLog : public MasterContext {
   // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
   absl::Status CheckLeadership() const;
 
-  // Counts a request that only the leader serves, and returns CheckLeadership().
+  // Returns FailedPrecondition for a client that sends no feature level, from level 4 on and after
+  // any restore. Such a client may be of a release that continues its writes across a restore.
+  absl::Status CheckClientRelease(const RequestContext& context) const;
+
+  // Checks the restore state, the feature level and the release of the client. Requires a read
+  // index.
+  absl::Status AdmitQuery(const RequestContext& context) const;
+
+  // Counts a request that only the leader serves. Returns the error of CheckLeadership() or
+  // CheckClientRelease().
   absl::Status AdmitLeaderRequest(const RequestContext& context);
 
   // Each has the errors of ReplicatedLog::Propose(). The first two return the state machine's

@@ -105,7 +105,8 @@ struct Master::Components {
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
                        expiry_manager, team_load, options.GetMemoryLimits()),
-        administration_service(runtime, rpc_server, log, controller, liveness, team_load),
+        administration_service(runtime, rpc_server, master_client, log, controller, liveness,
+                               team_load),
         request_relay(rpc_server, master_client, log) {}
 
   MetadataState state;

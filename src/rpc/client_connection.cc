@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/error_proto.h"
+#include "common/feature_level.h"
 #include "common/server_identity.h"
 
 namespace rackfs {
@@ -224,7 +225,7 @@ std::vector<Buffer> ClientConnection::EncodeUnsentCalls() {
     batch.AppendFrame(
         {.kind = FrameKind::kRequest,
          .method_id = call.method_id,
-         .team_id = call.options.team_id,
+         .team_id = is_in_server_ ? call.options.team_id : kMaxFeatureLevel,
          .call_id = call.call_id,
          .timeout_ms = GetTimeoutMs(now - call.options.max_extension, call.options.deadline)},
         &call.request, std::exchange(call.options.payload, {}));

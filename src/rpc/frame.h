@@ -33,6 +33,8 @@ enum class FrameKind : uint8_t {
 struct FramePrefix {
   FrameKind kind = FrameKind::kRequest;
   uint16_t method_id = 0;
+  // In the request of a server, CallOptions::team_id. A client is identified by its key, and sends
+  // its highest feature level here, or zero before release 0.4.0.
   uint32_t team_id = 0;
   // Increases with each request of a connection.
   uint64_t call_id = 0;

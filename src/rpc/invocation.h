@@ -52,6 +52,9 @@ struct RequestContext {
   bool has_own_pool = false;
   // Another server has passed the request on, so `principal` may have no route to this one.
   bool is_relayed = false;
+  // The caller is a client of a release before 0.4.0. False for a relayed request, which the
+  // relaying server has checked.
+  bool lacks_feature_level = false;
 };
 
 // The request and response headers of one call, and the handler that maps one to the other.

@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -51,6 +53,11 @@ class RpcServer {
   template <typename Request>
   using PoolSelector = std::function<std::optional<AdmissionPool>(const Request&)>;
 
+  struct Peer {
+    Principal principal;
+    std::string host;
+  };
+
   RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions options);
   ~RpcServer();
 
@@ -74,6 +81,9 @@ class RpcServer {
   uint64_t GetWaitingCount(uint16_t method_id, const AdmissionPool& pool) {
     return admission_.GetController(method_id, pool).GetWaitingCount();
   }
+
+  // One entry for each open connection whose requests have RequestContext::lacks_feature_level.
+  std::vector<Peer> ListPeersWithoutFeatureLevel() const;
 
   // Starts listening. Returns an error if the address cannot be bound.
   absl::Status Start();

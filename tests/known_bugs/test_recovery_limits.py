@@ -5,14 +5,12 @@ A test is not strict if its bug depends on the timing of an election or of a bac
 
 import os
 import shutil
-import subprocess
 import time
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, wait_until
-from test_upgrade import get_release_binary
+from local_cluster import wait_until
 from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 
 pytestmark = pytest.mark.known_bug
@@ -65,31 +63,6 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
     while time.monotonic() < deadline and chunk_ids <= {
             replica["chunk_id"] for _, replica in cluster.audit_disks()}:
         time.sleep(0.2)
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_restore_fails_a_writer_of_an_earlier_release(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    cluster.write_file("/file", b"")
-    old_client = CommandLine(cluster.config_file)
-    old_client.program = [get_release_binary("0.3.0")]
-    parts = [character * MIB for character in (b"1", b"2", b"3")]
-
-    with old_client.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
-                                  "--timeout=2m", stdin=subprocess.PIPE) as writer:
-        def commit_part(index):
-            writer.stdin.write(parts[index])
-            writer.stdin.flush()
-            wait_until(lambda: cluster.get_report("stat", "/file")["size"] == (index + 1) * MIB)
-
-        commit_part(0)
-        cluster.run_command(*get_backup_command(cluster))
-        commit_part(1)
-        restore_backup(cluster)
-        writer.communicate(parts[2], timeout=COMMAND_TIMEOUT_SECONDS)
-
-    check_promise(writer.returncode != 0 or cluster.read_file("/file") == b"".join(parts),
-                  "write exited with status 0, but /file differs from its input")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/namespace_version.h"
 #include "common/error_proto.h"
 
 namespace rackfs {
@@ -14,6 +15,15 @@ constexpr uint64_t kMaxSequenceSpan = 4096;
 constexpr Duration kInitialKeepAliveInterval = 250ms;
 
 constexpr Duration kDiscardRetryDelay = 1s;
+
+// Masters of release 0.3.0 state no level. Below level 3 they ignore some fields of a mutation.
+Task<absl::Status> CheckFeatureLevel(MasterClient& masters, TimePoint deadline) {
+  proto::QueryRequest request;
+  request.mutable_get_file_info()->mutable_file()->set_path(GetVersionProbePath());
+  const auto response = co_await masters.SendQuery(std::move(request),
+                                                   {.is_continuation = true, .deadline = deadline});
+  co_return ParseNamespaceVersion(response.status()).status();
+}
 
 }  // namespace
 
@@ -82,6 +92,9 @@ Task<absl::Status> ClientSession::EnsureOpen(MasterCallOptions options) {
       options.has_effect = false;
       const auto response = co_await masters_.CallLeader(kMutateMethod, request, options);
       open_status_ = response.ok() ? DecodeError(response->error()) : response.status();
+      if (open_status_.ok() && response->feature_level() == 0) {
+        open_status_ = co_await CheckFeatureLevel(masters_, *options.deadline);
+      }
       if (open_status_.ok()) {
         session_id_ = response->session_id();
         next_sequence_ = 1;

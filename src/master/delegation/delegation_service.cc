@@ -65,11 +65,10 @@ Task<absl::StatusOr<Message<proto::DelegationResponse>>> DelegationService::Hand
   const std::optional<Leadership> leadership = leadership_;
   // Proves that no other master was elected before the holder sent the request.
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_RETURN_IF_ERROR(CheckAdmitsQueries(log_.GetRestoreState()));
+  CO_RETURN_IF_ERROR(log_.AdmitQuery(context));
   CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
-  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel2)) {
-    co_return absl::UnimplementedError("read delegations need feature level 2");
-  }
+  // A frozen cluster admits queries at any level.
+  if (log_.NeedsMigration()) co_return CheckAdmitsCommands(RestoreState::kMigrating);
   CO_RETURN_IF_ERROR(co_await LogGroups(context, request));
   CO_RETURN_IF_ERROR(CheckLeadership(leadership));
 

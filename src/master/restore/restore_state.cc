@@ -32,8 +32,9 @@ RestoreState ComputeRestoreState(const LoggedRestoreStatus& logged,
   return logged.is_restore_recent ? RestoreState::kRestored : RestoreState::kServing;
 }
 
-absl::Status CheckAdmitsQueries(RestoreState state) {
-  return state == RestoreState::kReported ? absl::OkStatus() : CheckAdmitsCommands(state);
+absl::Status CheckAdmitsQueries(RestoreState state, bool needs_migration) {
+  if (state != RestoreState::kReported) return CheckAdmitsCommands(state);
+  return needs_migration ? CheckAdmitsCommands(RestoreState::kMigrating) : absl::OkStatus();
 }
 
 absl::Status CheckAdmitsCommands(RestoreState state) {
@@ -49,9 +50,8 @@ absl::Status CheckAdmitsCommands(RestoreState state) {
       return MakeRefusal("these masters were superseded by a restore");
     case RestoreState::kMigrating:
       return MakeRefusal(
-          "the cluster has not reached feature level 3 yet; upgrade and start all masters, and "
-          "upgrade or stop all chunkservers. Without one of the masters, run `rackfs "
-          "raise-feature-level 3`");
+          "the cluster has not reached feature level 3 yet; upgrade or stop the masters and "
+          "chunkservers of releases before 0.3.0, which the log of the leader names");
     case RestoreState::kFrozen:
     case RestoreState::kRestored:
     case RestoreState::kServing:

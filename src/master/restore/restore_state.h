@@ -22,7 +22,7 @@ enum class RestoreState : uint8_t {
   // client.
   kUnconfirmed,
   // A server quorum has reported, but the leader has not checked its stamps or it has not stored
-  // the current epoch. Queries are served.
+  // the current epoch. Queries are served, unless the state needs a migration.
   kReported,
   // A restore or a conflicting stamp is known, but FreezeCluster has not been applied.
   kFreezing,
@@ -77,7 +77,7 @@ inline bool IsAwaitingServerQuorum(RestoreState state) {
 
 // Both return a retryable Unavailable that names the cause. A frozen cluster passes both, because
 // its state machine decides which commands take effect.
-absl::Status CheckAdmitsQueries(RestoreState state);
+absl::Status CheckAdmitsQueries(RestoreState state, bool needs_migration = false);
 absl::Status CheckAdmitsCommands(RestoreState state);
 
 }  // namespace rackfs

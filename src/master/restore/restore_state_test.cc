@@ -84,6 +84,8 @@ TEST_F(RestoreStateTest, EachStateAdmitsItsOperations) {
                                       {kServing, true, true, true}}) {
     SCOPED_TRACE(static_cast<int>(expected.state));
     EXPECT_EQ(CheckAdmitsQueries(expected.state).ok(), expected.admits_queries);
+    EXPECT_EQ(CheckAdmitsQueries(expected.state, /*needs_migration=*/true).ok(),
+              expected.admits_queries && expected.state != RestoreState::kReported);
     EXPECT_EQ(CheckAdmitsCommands(expected.state).ok(), expected.admits_commands);
     EXPECT_EQ(AllowsChanges(expected.state), expected.allows_changes);
   }

@@ -40,14 +40,16 @@ absl::Status MakeConcurrentChangeError() {
 }  // namespace
 
 AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_server,
-                                             CommandLog& log, ClusterController& controller,
+                                             RpcClient& master_client, CommandLog& log,
+                                             ClusterController& controller,
                                              const LivenessMonitor& liveness,
                                              TeamLoadTracker& team_load)
     : log_(log),
       controller_(controller),
       liveness_(liveness),
       team_load_(team_load),
-      level_checker_(runtime, log, liveness),
+      level_checker_(log, liveness),
+      outdated_client_finder_(runtime, rpc_server, master_client, log),
       group_change_mutex_(runtime, 1),
       refusal_auditor_(runtime) {
   runtime.Spawn(MigrateCluster(runtime));
@@ -146,6 +148,7 @@ Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Me
 }
 
 Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
+                                                            bool locks_out_clients,
                                                             TimePoint deadline) {
   const auto check_state = [&] {
     const bool is_migration =
@@ -155,6 +158,10 @@ Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
   CO_RETURN_IF_ERROR(check_state());
   // Without the lock, so that the attempts of a request wait for a silent master concurrently.
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
+  if (level >= kFeatureLevel4 && !log_.GetClusterState().HasFeatureLevel(kFeatureLevel4) &&
+      !locks_out_clients) {
+    CO_RETURN_IF_ERROR(co_await outdated_client_finder_.CheckNoneIsConnected());
+  }
   const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
   if (!lock) co_return MakeConcurrentChangeError();
   CO_RETURN_IF_ERROR(log_.CheckLeadership());
@@ -174,8 +181,8 @@ Task<> AdministrationService::MigrateCluster(Runtime& runtime) {
         !log_.GetLog().GetLeadership() || !AllowsMigration(log_.GetRestoreState())) {
       continue;
     }
-    absl::Status status = co_await level_checker_.WaitForReplicatedCompactions();
-    if (status.ok()) status = co_await RaiseFeatureLevel(kMinServedFeatureLevel, kNoDeadline);
+    const absl::Status status = co_await RaiseFeatureLevel(
+        kMinServedFeatureLevel, /*locks_out_clients=*/false, kNoDeadline);
     if (status.ok()) {
       spdlog::info("migrated the cluster: feature_level={}", kMinServedFeatureLevel);
     } else if (std::exchange(logged_status, status) != status) {
@@ -199,7 +206,8 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       co_return co_await ReplaceMaster(change.old_name(), std::move(member), deadline);
     }
     case proto::AdministrationRequest::kRaiseFeatureLevel:
-      co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(), deadline);
+      co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(),
+                                           request.locks_out_clients(), deadline);
     case proto::AdministrationRequest::kRemoveServer:
       CO_RETURN_IF_ERROR(CheckAllowsChanges());
       co_return co_await controller_.RemoveServer(request.remove_server());
@@ -210,9 +218,8 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       break;
     case proto::AdministrationRequest::kStartBackup:
       CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));
-      // The acceptance would count it as finished even if it fails.
-      if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3))
-        CO_RETURN_IF_ERROR(CheckAllowsChanges());
+      // A frozen cluster passes the check above at any level.
+      if (log_.NeedsMigration()) co_return CheckAdmitsCommands(RestoreState::kMigrating);
       command.mutable_start_backup();
       break;
     case proto::AdministrationRequest::kFinishBackup:

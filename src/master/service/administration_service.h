@@ -4,6 +4,7 @@
 #include "master/control/cluster_controller.h"
 #include "master/service/audit_log.h"
 #include "master/service/feature_level_checker.h"
+#include "master/service/outdated_client_finder.h"
 #include "master/service/team_load_tracker.h"
 #include "proto/administration.pb.h"
 #include "rpc/rpc_server.h"
@@ -17,9 +18,9 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class AdministrationService {
  public:
-  AdministrationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log,
-                        ClusterController& controller, const LivenessMonitor& liveness,
-                        TeamLoadTracker& team_load);
+  AdministrationService(Runtime& runtime, RpcServer& rpc_server, RpcClient& master_client,
+                        CommandLog& log, ClusterController& controller,
+                        const LivenessMonitor& liveness, TeamLoadTracker& team_load);
 
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
@@ -36,7 +37,8 @@ class AdministrationService {
                                      const google::protobuf::Message& request);
   absl::Status CheckAllowsChanges() const;
   Task<absl::Status> ReplaceMaster(std::string old_name, Member new_member, TimePoint deadline);
-  Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, TimePoint deadline);
+  Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, bool locks_out_clients,
+                                       TimePoint deadline);
   // Raises the state of an earlier release to kMinServedFeatureLevel, also while it is frozen.
   Task<> MigrateCluster(Runtime& runtime);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
@@ -46,6 +48,7 @@ class AdministrationService {
   const LivenessMonitor& liveness_;
   TeamLoadTracker& team_load_;
   FeatureLevelChecker level_checker_;
+  OutdatedClientFinder outdated_client_finder_;
   // Serializes changes of the members and of the feature level, since each checks the other.
   Semaphore group_change_mutex_;
   RefusalAuditor refusal_auditor_;

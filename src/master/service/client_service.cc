@@ -160,6 +160,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     if (!is_read_only) WriteAuditRecord(log_.GetState(), principal, *operation);
   }
   const SessionId session_id = mutation.session_id();
+  const bool opens_session = mutation.has_open_session();
   std::optional<proto::SetLock> lock_request;
   if (mutation.has_set_lock()) lock_request = mutation.set_lock();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
@@ -196,6 +197,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());
+  if (opens_session) response->set_feature_level(log_.GetClusterState().GetFeatureLevel());
   response->set_credit_count(credit_request.GrantCredits());
   response->set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::MutationResponse>{*std::move(response)};
@@ -216,7 +218,7 @@ Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
   CO_ASSIGN_OR_RETURN(const FairQueue::Permit permit,
                       co_await query_queue_.Acquire(context.team_id, 1, context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_RETURN_IF_ERROR(CheckAdmitsQueries(log_.GetRestoreState()));
+  CO_RETURN_IF_ERROR(log_.AdmitQuery(context));
   Message<proto::QueryResponse> reply;
   uint64_t read_bytes = 0;
   absl::Status status;
@@ -296,7 +298,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleQueryBa
       const FairQueue::Permit permit,
       co_await query_queue_.Acquire(context.team_id, queries.size(), context.deadline));
   CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));
-  CO_RETURN_IF_ERROR(CheckAdmitsQueries(log_.GetRestoreState()));
+  CO_RETURN_IF_ERROR(log_.AdmitQuery(context));
   Message<proto::BatchResponse> reply;
   const auto answer_queries = [&] { reply.header = AnswerQueries(context.principal, queries); };
   co_await query_scheduler_.RunWork(context.team_id, answer_queries);
@@ -359,6 +361,8 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
     co_return AddContext(refusal, std::string(history_status.message()));
   }
   CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));
+  // A frozen cluster passes the check above at any level.
+  if (log_.NeedsMigration()) co_return CheckAdmitsCommands(RestoreState::kMigrating);
   // The state machine authenticates too; this keeps revoked keys from filling the log.
   if (!log_.GetState().Authenticate(context.principal).ok()) {
     CO_RETURN_IF_ERROR(co_await log_.WaitForReadIndex(context.deadline));

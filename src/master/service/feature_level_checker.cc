@@ -13,11 +13,6 @@ namespace {
 
 constexpr size_t kMaxNamedServers = 20;
 
-// A healthy follower can lack the latest entries. The wait is shorter than the first attempt of a
-// client.
-constexpr Duration kMaxReplicationWait = 1s;
-constexpr Duration kReplicationPollInterval = 10ms;
-
 std::string FormatNames(const std::vector<std::string>& names) {
   if (names.size() <= kMaxNamedServers) return absl::StrJoin(names, ", ");
   return absl::StrFormat("%s and %d more in `rackfs status --servers`",
@@ -28,16 +23,20 @@ std::string FormatNames(const std::vector<std::string>& names) {
 // The servers that prevent a change of the level.
 struct BlockingServers {
   absl::Status GetStatus(FeatureLevel level) const {
-    if (outdated_names.empty() && silent_names.empty()) return absl::OkStatus();
+    if (outdated_names.empty() && silent_names.empty() && lagging_names.empty())
+      return absl::OkStatus();
     std::string message =
         absl::StrFormat("not every server is known to support feature level %d", level);
     if (!outdated_names.empty()) message += "; upgrade " + FormatNames(outdated_names);
     if (!silent_names.empty()) message += "; start or remove " + FormatNames(silent_names);
+    if (!lagging_names.empty()) message += "; wait for or replace " + FormatNames(lagging_names);
     return absl::FailedPreconditionError(message);
   }
 
   std::vector<std::string> outdated_names;
   std::vector<std::string> silent_names;
+  // From level 4 on, DeletionChecker keeps no replica of levels 1 and 2 for these masters.
+  std::vector<std::string> lagging_names;
 };
 
 }  // namespace
@@ -58,6 +57,8 @@ Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
       blocking.silent_names.push_back(status.member.name);
     } else if (!SupportsFeatureLevel(*view, level)) {
       blocking.outdated_names.push_back(status.member.name);
+    } else if (status.is_lagging) {
+      blocking.lagging_names.push_back(status.member.name);
     }
   }
   // An old heartbeat suffices, because a later boot is registered only if it supports the level.
@@ -79,28 +80,8 @@ Task<absl::Status> FeatureLevelChecker::CheckNewLevel(FeatureLevel level) {
     if (!SupportsFeatureLevel(*heartbeat, level))
       blocking.outdated_names.push_back(heartbeat->name());
   }
-  if (is_migration) blocking.silent_names.clear();
+  if (is_migration) blocking = {.outdated_names = std::move(blocking.outdated_names)};
   co_return blocking.GetStatus(level);
-}
-
-Task<absl::Status> FeatureLevelChecker::WaitForReplicatedCompactions() {
-  const LogIndex log_index = std::min(context_.GetClusterState().GetCompactionLogIndex(),
-                                      context_.GetLog().GetAppliedIndex());
-  const TimePoint deadline = runtime_.GetTime() + kMaxReplicationWait;
-  while (true) {
-    std::vector<std::string> lagging_names;
-    for (const MemberStatus& status : context_.GetLog().GetMemberStatuses()) {
-      if (status.durable_log_index < log_index) lagging_names.push_back(status.member.name);
-    }
-    if (lagging_names.empty()) co_return absl::OkStatus();
-    if (runtime_.GetTime() >= deadline) {
-      // Only a leader knows what the members have stored.
-      CO_RETURN_IF_ERROR(co_await context_.WaitForReadIndex(deadline + kMaxReplicationWait));
-      co_return absl::FailedPreconditionError(
-          "not every master is up to date; wait for or replace " + FormatNames(lagging_names));
-    }
-    co_await runtime_.Sleep(kReplicationPollInterval);
-  }
 }
 
 Task<absl::Status> FeatureLevelChecker::CheckNewMaster(Member member) {

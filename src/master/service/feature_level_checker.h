@@ -5,7 +5,6 @@
 #include "common/feature_level.h"
 #include "master/control/liveness/liveness.h"
 #include "master/control/master_context.h"
-#include "runtime/runtime.h"
 #include "runtime/task.h"
 
 namespace rackfs {
@@ -15,24 +14,19 @@ namespace rackfs {
 // Thread ownership: that of `liveness`. Lifetime: the constructor's arguments must outlive it.
 class FeatureLevelChecker {
  public:
-  FeatureLevelChecker(Runtime& runtime, MasterContext& context, const LivenessMonitor& liveness)
-      : runtime_(runtime), context_(context), liveness_(liveness) {}
+  FeatureLevelChecker(MasterContext& context, const LivenessMonitor& liveness)
+      : context_(context), liveness_(liveness) {}
 
   // Returns FailedPrecondition with the names of the masters and chunkservers that prevent a change
   // to `level`, and InvalidArgument if `level` is below the current one or is unknown.
   // Silent servers do not prevent kMinServedFeatureLevel, because no change is served without it.
   Task<absl::Status> CheckNewLevel(FeatureLevel level);
 
-  // Level 3 keeps no sources of earlier compactions for a master that has missed them. Returns
-  // FailedPrecondition with the names of the masters that may have.
-  Task<absl::Status> WaitForReplicatedCompactions();
-
   // Returns FailedPrecondition if `member` answers and does not support the current level. The
   // membership change itself reports a master that is not running.
   Task<absl::Status> CheckNewMaster(Member member);
 
  private:
-  Runtime& runtime_;
   MasterContext& context_;
   const LivenessMonitor& liveness_;
 };

@@ -41,6 +41,7 @@ Task<RequestRelay::Reply> RequestRelay::HandleRequest(RequestContext context,
     co_return absl::InvalidArgumentError(
         absl::StrFormat("method cannot be relayed: method_id=%d", method_id));
   }
+  CO_RETURN_IF_ERROR(log_.CheckClientRelease(context));
   if (context.principal.is_server && request.header.has_caller()) {
     context = CreateCallerContext(context, request.header.caller());
   } else if (GetLeaderHint(log_.CheckLeadership()) == request.header.leader_address()) {

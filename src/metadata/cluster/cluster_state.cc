@@ -15,7 +15,6 @@ constexpr size_t kMaxOpenChunksPerSession = 4096;
 void ClusterState::BeginCommand(LogIndex log_index, int64_t time_unix_ms,
                                 uint64_t time_uncertainty_ms) {
   log_index_ = log_index;
-  compaction_log_index_ = std::min(compaction_log_index_, log_index);
   time_unix_ms_ = time_unix_ms;
   latest_time_unix_ms_ = time_unix_ms + static_cast<int64_t>(time_uncertainty_ms);
 }
@@ -242,18 +241,7 @@ void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
   backup_holds_.HoldChunk(chunk_id, epoch_start_unix_ms_);
   if (HasFeatureLevel(kFeatureLevel3)) {
     member_holds_.SetHold(chunk_id, {log_index_, latest_time_unix_ms_});
-    return;
   }
-  compaction_log_index_ = log_index_;
-  const ChunkSlot slot = GetChunkSlot(chunk_id);
-  if (slot >= compaction_source_tags_.size()) compaction_source_tags_.resize(size_t{slot} + 1);
-  compaction_source_tags_[slot] = static_cast<uint32_t>(chunk_id);
-}
-
-bool ClusterState::MayBeCompactionSource(ChunkId chunk_id) const {
-  const ChunkSlot slot = GetChunkSlot(chunk_id);
-  return slot < compaction_source_tags_.size() &&
-         static_cast<uint32_t>(chunk_id) <= compaction_source_tags_[slot];
 }
 
 absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {

@@ -117,12 +117,6 @@ class ClusterState {
   // Adds both kinds of hold for a chunk that compaction has copied from.
   void HoldChunkForBackup(ChunkId chunk_id);
 
-  // An upper bound of the index of the last compaction below feature level 3, and a superset of
-  // the sources of such compactions. Snapshots lack both, so they differ among the masters, and no
-  // command may depend on them.
-  LogIndex GetCompactionLogIndex() const { return compaction_log_index_; }
-  bool MayBeCompactionSource(ChunkId chunk_id) const;
-
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
   const StripeTable& GetStripes() const { return stripes_; }
@@ -274,9 +268,6 @@ class ClusterState {
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;
   BackupHolds backup_holds_;
   BackupHolds member_holds_;
-  LogIndex compaction_log_index_ = UINT64_MAX;
-  // By chunk slot: the greatest tag for which MayBeCompactionSource() is true.
-  std::vector<uint32_t> compaction_source_tags_;
   std::vector<proto::RecordRestore> restores_;
   // One page for each disk.
   CopyOnWritePages<PendingDeletions> pending_deletions_;

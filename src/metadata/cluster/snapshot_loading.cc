@@ -253,12 +253,6 @@ absl::Status ClusterState::FinishLoading() {
   if (!AreCopyCountsValid(chunks_, stripes_)) return MakeMalformedError("copy count");
   chunks_.BuildInventories(servers_.GetDiskCount());
   ChargeLoadedDeletions();
-  if (!HasFeatureLevel(kFeatureLevel3)) {
-    compaction_source_tags_.resize(chunks_.GetRecords().GetSize());
-    for (ChunkSlot slot = 0; slot < compaction_source_tags_.size(); ++slot) {
-      compaction_source_tags_[slot] = chunks_.GetRecords()[slot].tag;
-    }
-  }
   size_t open_replica_count = 0;
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     open_replica_count += chunks_.GetInventory(index).open_slots.size();

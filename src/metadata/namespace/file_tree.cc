@@ -4,6 +4,8 @@
 #include <limits>
 #include <utility>
 
+#include "metadata/namespace/replacement_time.h"
+
 namespace rackfs::metadata {
 
 InodeSlot FileTree::CreateFile(ExtentList extents) {
@@ -157,6 +159,7 @@ void FileTree::DetachInode(InodeSlot slot) {
   InodeTable& inodes = tables_.inodes;
   const InodeState state = inodes[slot].state;
   if (state == InodeState::kDetached) return;
+  if (state == InodeState::kTrashed) StoreReplacementTime(tables_, slot);
   const InodeSlot parent_slot = inodes[slot].parent;
   tables_.copier.PreserveInode(slot);
   AddUsage(slot, -inodes[slot].GetUsage());

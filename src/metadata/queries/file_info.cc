@@ -5,9 +5,9 @@
 #include <map>
 
 #include "common/check.h"
-#include "common/path.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/namespace/replacement_time.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -27,13 +27,6 @@ int64_t GetAncestorMoveTimeUnixNs(const InodeTable& inodes, InodeSlot slot) {
     time_unix_ns = std::max(time_unix_ns, inodes[slot].GetDirectory().move_time_unix_ns);
   }
   return time_unix_ns;
-}
-
-// The end of the millisecond, like a change time.
-int64_t GetDeletionTimeUnixNs(const Inode& inode) {
-  constexpr int64_t kNanosecondsPerMs = 1'000'000;
-  constexpr int64_t kMaxTimeMs = std::numeric_limits<int64_t>::max() / kNanosecondsPerMs;
-  return std::min(inode.detachment->time_unix_ms + 1, kMaxTimeMs) * kNanosecondsPerMs;
 }
 
 }  // namespace
@@ -90,33 +83,8 @@ std::optional<std::string> FindAttribute(const Inode& inode, std::string_view ke
 }
 
 void AddReplacementTime(const Tables& tables, InodeSlot slot, proto::FileInfo& info) {
-  const InodeTable& inodes = tables.inodes;
-  const Inode& inode = inodes[slot];
-  const auto& trash = inodes.GetIndexes().trash;
-  if (inode.change_time_unix_ns != 0 || inode.IsDirectory() || trash.empty()) return;
-  const InodeLocation location = inodes.LocateInode(slot);
-  if (location.state != InodeState::kLinked) return;
-  PathComponents components;
-  for (; slot != kRootSlot; slot = inodes[slot].parent) components.push_back(inodes[slot].name);
-  std::ranges::reverse(components);
-
-  const TrashKey key{location.team_id, JoinPath(components) + "/", UINT64_MAX};
-  auto entry = trash.upper_bound(key);
-  const auto find_next_predecessor = [&]() -> const Inode* {
-    if (entry == trash.begin()) return nullptr;
-    --entry;
-    const bool has_path = entry->first.team_id == key.team_id && entry->first.path == key.path;
-    return has_path ? &inodes[entry->second] : nullptr;
-  };
-  const Inode* predecessor = find_next_predecessor();
-  if (predecessor == nullptr) return;
-  int64_t previous_time_unix_ns = predecessor->modification_time_unix_ns;
-  if (const Inode* earlier = find_next_predecessor()) {
-    previous_time_unix_ns = std::max(previous_time_unix_ns, GetDeletionTimeUnixNs(*earlier));
-  }
-  if (inode.modification_time_unix_ns > previous_time_unix_ns) return;
   info.set_ancestor_move_time_unix_ns(
-      std::max(info.ancestor_move_time_unix_ns(), GetDeletionTimeUnixNs(*predecessor)));
+      std::max(info.ancestor_move_time_unix_ns(), FindReplacementTimeUnixNs(tables, slot)));
 }
 
 void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info) {

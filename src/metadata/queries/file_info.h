@@ -25,9 +25,7 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
 // Describes an inode in the empty `info`. The totals of the root cover what `caller` may read.
 void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info);
 
-// For queries only. Feature level 1 records no change time, so a file can appear older than the one
-// that it replaced. Adds the deletion time of that one to `ancestor_move_time_unix_ns`, for as long
-// as the trash has it.
+// For queries only. Adds FindReplacementTimeUnixNs() to `ancestor_move_time_unix_ns`.
 void AddReplacementTime(const Tables& tables, InodeSlot slot, proto::FileInfo& info);
 
 std::optional<std::string> FindAttribute(const Inode& inode, std::string_view key);

@@ -110,6 +110,19 @@ def test_migration_survives_kills(stored_cluster):
     assert stored_cluster.get_report("status")["feature_level"] == 3
 
 
+@requires_migration
+def test_migration_follows_the_recovery_from_one_master(stored_cluster):
+    survivor, *dead_masters = stored_cluster.get_nodes(role="master")
+    empty_data_directories(dead_masters)
+
+    stored_cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                               "--config", survivor.config_file)
+    start_restored_cluster(stored_cluster)
+
+    assert stored_cluster.get_report("status")["feature_level"] == 3
+    verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
+
+
 def test_backup_restores_whole(stored_cluster):
     masters = stored_cluster.get_nodes(role="master")
     empty_data_directories(masters)

@@ -120,17 +120,24 @@ class MixedCluster(DeployedCluster):
             self.start_node(node.name)
             self.wait_until_healthy()
 
+    def upgrade_clients(self):
+        """Returns once no command of the old release is running."""
+        self.clients[0].program = [BINARY]
+        for workload in self.workloads:
+            workload.wait_for_steps(2)
+
     @contextlib.contextmanager
     def run_verified_load(self):
         content = generate_bytes(20 * MIB)
         self.clients[0].write_file("/archive", content)
         with contextlib.ExitStack() as stack:
-            workloads = [stack.enter_context(Workload(client, f"/load{index}", pause_seconds=0.3))
-                         for index, client in enumerate(self.clients)]
+            self.workloads = [
+                stack.enter_context(Workload(client, f"/load{index}", pause_seconds=0.3))
+                for index, client in enumerate(self.clients)]
             yield
-            for workload in workloads:
+            for workload in self.workloads:
                 workload.wait_for_steps(2)
-        for client, workload in zip(self.clients, workloads):
+        for client, workload in zip(self.clients, self.workloads):
             workload.verify_results()
             assert client.read_file("/archive") == content
         self.wait_until_healthy()
@@ -150,7 +157,7 @@ def mixed_cluster(tmp_path):
         remove_cluster(cluster)
 
 
-def test_versions_agree_and_can_return_to_the_previous_release(mixed_cluster):
+def test_upgrade_return_and_raise_fail_no_request(mixed_cluster):
     cluster, racks = mixed_cluster, list(mixed_cluster.racks)
     with cluster.run_verified_load():
         for upgraded_racks, leader_binary in (racks[:2], cluster.old_binary), (racks[2:3], BINARY):
@@ -164,6 +171,12 @@ def test_versions_agree_and_can_return_to_the_previous_release(mixed_cluster):
         cluster.verify_digests()
 
         cluster.install_binary(cluster.old_binary, racks)
+        cluster.verify_digests()
+
+        cluster.install_binary(BINARY, racks)
+        cluster.upgrade_clients()
+        cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
+        assert cluster.get_report("status")["feature_level"] == MAX_FEATURE_LEVEL
         cluster.verify_digests()
 
 
@@ -180,6 +193,7 @@ def test_level_is_raised_only_after_the_last_server_is_upgraded(mixed_cluster):
                 == {f"master-{last_rack}", server_name})
         cluster.install_binary(BINARY, [last_rack])
         assert cluster.get_report("status")["feature_level"] == cluster.initial_level
+        cluster.upgrade_clients()
 
         cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 

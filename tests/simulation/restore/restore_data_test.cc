@@ -45,6 +45,27 @@ class RestoreDataTest : public RestoreTest {
     ASSERT_EQ(client_.RunTask(client_.core->GetFileInfo("/log")).value().extent_count, 1);
   }
 
+  // Returns a stopped master that has missed a compaction at level 2 and the raise to level 3. The
+  // others have restarted from a snapshot since.
+  ServerNode& MigrateAfterMissedCompaction() {
+    options_.master_count = 5;
+    options_.master.paxos.snapshot_log_bytes = 4 * kKiB;
+    options_.master.control.initial_feature_level = kFeatureLevel2;
+    StartWithFragmentedLog();
+    ServerNode& follower = StopFollower();
+    CompactLog();
+    EXPECT_OK(Administer([](auto& request) {
+      request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+    }));
+    CreateDirectories("/directory", 300);
+    Nodes masters = SelectNodes("master");
+    std::erase(masters, &follower);
+    CutPower(masters);
+    StartNodes(masters);
+    GetWorld().RunFor(2min);
+    return follower;
+  }
+
   // Accepts a backup that lacks a chunk, and returns a server with that chunk after its drain.
   std::string DrainServerOfLaterBackup() {
     StartCluster(1);
@@ -261,13 +282,18 @@ TEST_F(RestoreDataTest, NewBackupAtLevel2FreesTheReplicasThatARecoveryKept) {
   EXPECT_LT(ListReplicas(SelectNodes()).size(), replica_count);
 }
 
-TEST_F(RestoreDataTest, FrozenClusterAtLevel2StartsNoBackup) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartCluster(1);
-  CreateBackup();
-  RestoreBackup();
-  EXPECT_THAT(Administer([](auto& request) { request.mutable_start_backup(); }).message(),
-              HasSubstr("accept-restore"));
+TEST_F(RestoreDataTest, MigrationKeepsTheSourcesOfACompactionThatAMasterHasMissed) {
+  ServerNode& survivor = MigrateAfterMissedCompaction();
+  RecoverFrom(survivor);
+  EXPECT_EQ(ReadText("/log"), log_text_);
+}
+
+TEST_F(RestoreDataTest, MigrationFreesTheSourcesOfACompactionOnceEveryMasterHasIt) {
+  ServerNode& follower = MigrateAfterMissedCompaction();
+  const size_t replica_count = ListReplicas(SelectNodes()).size();
+  StartNodes({&follower});
+  GetWorld().RunFor(1min);
+  EXPECT_LT(ListReplicas(SelectNodes()).size(), replica_count);
 }
 
 TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {

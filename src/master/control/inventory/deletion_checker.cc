@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/chunk_generation.h"
 #include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -27,6 +28,7 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
     if (deletion.log_index > context_.deletion_delay_tracker.GetDueIndex()) return kDelay;
   }
   if (state.GetChunks().FindChunk(chunk_id) == nullptr) {
+    if (MayMasterLackCompaction(chunk_id, deletion)) return kLaggingMaster;
     // Another backup may reference any chunk of an earlier epoch from a file that this state lacks.
     if (context_.GetRestoreState() != RestoreState::kServing &&
         !state.GetChunks().WasIssued(chunk_id, state.GetEpoch())) {
@@ -128,6 +130,19 @@ DeletionBlocker DeletionChecker::ExplainUnscheduledReplica(ChunkId chunk_id) con
   if (record == nullptr || record->referenced_bytes != 0) return kInUse;
   if (state.GetBackupHolds().IsHeld(chunk_id)) return kBackup;
   return state.GetMemberHolds().IsHeld(chunk_id) ? kLaggingMaster : kInUse;
+}
+
+// Levels 1 and 2 free the source of a compaction at once and record nothing about it, so any of
+// their chunks may be one. A recovery from a master that has missed the compaction needs its
+// replicas.
+bool DeletionChecker::MayMasterLackCompaction(ChunkId chunk_id,
+                                              const PendingDeletion& deletion) const {
+  if (context_.GetState().HasFeatureLevel(kFeatureLevel4) || IsClusterSpecific(chunk_id)) {
+    return false;
+  }
+  return std::ranges::any_of(
+      context_.master.GetLog().GetMemberStatuses(),
+      [&](const MemberStatus& member) { return member.stored_commit_index < deletion.log_index; });
 }
 
 bool DeletionChecker::IsChunkVerified(DiskIndex disk, ChunkId chunk_id,

@@ -53,6 +53,7 @@ class DeletionChecker {
 
  private:
   DeletionBlocker ExplainUnscheduledReplica(ChunkId chunk_id) const;
+  bool MayMasterLackCompaction(ChunkId chunk_id, const PendingDeletion& deletion) const;
   bool IsChunkAtRisk(ChunkId chunk_id) const;
   bool IsChunkVerified(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion) const;
 
