@@ -157,13 +157,11 @@ Task<> ExpiryManager::MaintainNamespace() {
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
     if (is_paused && !maintenance.is_copying_paused()) {
       spdlog::error(
-          "tree snapshots are paused, because they exceed metadata.budget: purge them at feature "
-          "level 2, or raise the budget");
+          "tree snapshots are paused, because they exceed metadata.budget: purge them, or raise "
+          "the budget");
     }
     maintenance.set_is_copying_paused(is_paused);
-    // At level 1 every maintenance command copies.
-    const bool is_allowed = !is_paused || log_.GetClusterState().HasFeatureLevel(kFeatureLevel2);
-    const bool is_needed = log_.GetLog().GetLeadership() && is_allowed &&
+    const bool is_needed = log_.GetLog().GetLeadership() &&
                            log_.GetState().NeedsMaintenance(log_.GetCommandTimeMs(), maintenance);
     const int64_t previous_bytes = get_used_bytes();
     // Paused snapshots need maintenance indefinitely, so only freed memory counts as progress.

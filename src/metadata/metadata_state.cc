@@ -68,24 +68,6 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
   std::_Exit(EXIT_FAILURE);
 }
 
-// Returns the parent of the entry that `parsed` would remove, if its original `bytes` have a
-// `removes_empty_parents` that the feature level ignores.
-std::optional<metadata::InodeSlot> FindUnprunedParent(const Tables& tables,
-                                                      const proto::Command& parsed,
-                                                      std::string_view bytes) {
-  const proto::MutationRequest& request = parsed.client().request();
-  if (!request.has_remove() || tables.cluster.HasFeatureLevel(kFeatureLevel3)) return std::nullopt;
-  proto::Command original;
-  if (!original.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      !original.client().request().remove().removes_empty_parents()) {
-    return std::nullopt;
-  }
-  const auto path = metadata::ResolvePresentPath(tables, kAdministratorTeamId,
-                                                 request.remove().path(), proto::ACCESS_LEVEL_READ);
-  if (!path.ok()) return std::nullopt;
-  return tables.inodes[path->slot].parent;
-}
-
 std::string EncodeResult(const absl::Status& status, LogIndex log_index) {
   proto::CommandResult result;
   if (!status.ok()) *result.mutable_error() = EncodeError(status);
@@ -122,15 +104,10 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
   const int64_t extent_count = tables.extents.GetStoredExtentCount();
   tables.cluster.BeginCommand(log_index, time_unix_ms,
                               std::min<uint64_t>(parsed.time_uncertainty_ms(), kMaxTimeMs));
-  if (tables.unreplicated_directory_changes.GetEvictedVersion() == UINT64_MAX) {
-    tables.unreplicated_directory_changes.SetEvictedVersion(log_index);
-  }
-  const std::optional<metadata::InodeSlot> parent = FindUnprunedParent(tables, parsed, command);
   std::string result =
       parsed.has_client()
           ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)
           : EncodeResult(ApplyMasterCommand(tables, parsed, time_unix_ms), log_index);
-  if (parent) tables.emptied_directories.AddDirectory(*parent);
   // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
   if (metadata::GetGarbageCount(tables) > garbage_count) {
     metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
@@ -184,57 +161,12 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
   return absl::OkStatus();
 }
 
-bool MetadataState::HasStayedAbsent(TeamId caller, const metadata::AbsentPath& condition) const {
-  return metadata::HasStayedAbsent(*tables_, caller, condition);
-}
-
-bool MetadataState::FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const {
-  const bool has_level_2 = tables_->cluster.HasFeatureLevel(kFeatureLevel2);
-  // The uploads of release 0.1.0 publish whichever version their staging file has by then.
-  if (const std::string& key = request.create_staging_file().key();
-      !has_level_2 && key.starts_with("rackfs-upload-1/") &&
-      tables_->inodes.GetIndexes().keyed_staging.contains({caller, key})) {
-    request.mutable_create_staging_file()->clear_key();
-    return true;
-  }
-  if (!request.has_publish_staging_file() || tables_->cluster.HasFeatureLevel(kFeatureLevel3)) {
-    return false;
-  }
-  const proto::PublishStagingFile publication = request.publish_staging_file();
-  const auto file = metadata::ResolveStagingFile(*tables_, caller, publication.file_id());
-  if (!file.ok()) return false;
-  const metadata::Inode& inode = tables_->inodes[file->slot];
-  const metadata::FileContent& content = inode.GetFile();
-  const bool needs_fence = inode.name.empty() ? content.rewrite_version != 0 : !has_level_2;
-  if (!needs_fence || content.extents.GetSize() != publication.expected_size() ||
-      tables_->extents.ContainsHole(content.extents)) {
-    return false;
-  }
-  proto::Concatenate& concatenation = *request.mutable_concatenate();
-  proto::Concatenate::Source& source = *concatenation.add_sources();
-  source.mutable_file()->set_file_id(publication.file_id());
-  source.set_expected_version(content.version);
-  *concatenation.mutable_target() = publication.target();
-  concatenation.add_discarded_file_ids(publication.file_id());
-  return true;
-}
-
 bool MetadataState::IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const {
   const auto source =
       metadata::ResolvePath(*tables_, caller, rename.source(), proto::ACCESS_LEVEL_WRITE);
   const auto destination =
       metadata::ResolvePath(*tables_, caller, rename.destination(), proto::ACCESS_LEVEL_WRITE);
   return source.ok() && destination.ok() && source->team_id != destination->team_id;
-}
-
-absl::Status MetadataState::CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,
-                                               const metadata::ExpectedEntry& expected) const {
-  return metadata::CheckExpectedEntry(*tables_, caller, request, expected);
-}
-
-absl::Status MetadataState::CheckLoggable(TeamId caller,
-                                          const proto::MutationRequest& request) const {
-  return metadata::CheckLoggable(*tables_, caller, request);
 }
 
 absl::Status MetadataState::LimitAllocation(TeamId caller, proto::MutationRequest& request) const {
@@ -283,17 +215,6 @@ const absl::btree_set<uint32_t>& MetadataState::GetDelegationGroups() const {
 
 std::string MetadataState::GetAbsolutePath(const std::string& path) const {
   return metadata::ExpandRelativePath(*tables_, kAdministratorTeamId, path).value_or(path);
-}
-
-std::vector<FileId> MetadataState::ListEmptiedDirectories() const {
-  return tables_->emptied_directories.ListMembers();
-}
-
-FileId MetadataState::FindEmptiedDirectory(const std::string& path) const {
-  const auto directory =
-      metadata::ResolvePresentPath(*tables_, kAdministratorTeamId, path, proto::ACCESS_LEVEL_READ);
-  const FileId file_id = directory.ok() ? tables_->inodes.GetFileId(directory->slot) : 0;
-  return tables_->emptied_directories.IsMember(file_id) ? file_id : 0;
 }
 
 FileId MetadataState::FindDeepestEntry(const std::string& path) const {

@@ -24,8 +24,6 @@
 namespace rackfs {
 
 namespace metadata {
-struct AbsentPath;
-struct ExpectedEntry;
 struct Tables;
 }  // namespace metadata
 
@@ -63,28 +61,12 @@ class MetadataState : public StateMachine {
   absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
                            proto::QueryResponse& response) const;
 
-  // For the leader, before it logs `request`. At feature level 1 a published staging file keeps its
-  // id, which earlier users of its key still write to. Replaces such a publication, if it is valid
-  // now, with a concatenation of the current version, which gives the file another id.
-  // Below level 3 it does the same for a file without a key that was overwritten, whose readers
-  // would miss that. At level 1 it also removes the key with which release 0.1.0 would share a
-  // staging file with an earlier upload. Returns whether it has changed `request`.
-  bool FenceStagingWriters(TeamId caller, proto::MutationRequest& request) const;
-
   // Returns false if a path of `rename` does not resolve.
   bool IsMoveBetweenTeams(TeamId caller, const proto::Rename& rename) const;
-
-  // See metadata::HasStayedAbsent().
-  bool HasStayedAbsent(TeamId caller, const metadata::AbsentPath& condition) const;
 
   // Returns the id of the longest prefix of `path` that exists, or zero if it cannot be resolved.
   FileId FindDeepestEntry(const std::string& path) const;
 
-  // See metadata::CheckExpectedEntry().
-  absl::Status CheckExpectedEntry(TeamId caller, const proto::MutationRequest& request,
-                                  const metadata::ExpectedEntry& expected) const;
-  // See metadata::CheckLoggable().
-  absl::Status CheckLoggable(TeamId caller, const proto::MutationRequest& request) const;
   // See metadata::LimitAllocation().
   absl::Status LimitAllocation(TeamId caller, proto::MutationRequest& request) const;
 
@@ -118,11 +100,6 @@ class MetadataState : public StateMachine {
 
   // Returns `path` itself unless it begins with the id of an existing directory.
   std::string GetAbsolutePath(const std::string& path) const;
-
-  // The members of metadata::EmptiedDirectories, in ascending order.
-  std::vector<FileId> ListEmptiedDirectories() const;
-  // Returns the id of the member at `path`, or zero.
-  FileId FindEmptiedDirectory(const std::string& path) const;
 
   // `principal` must be authenticated.
   bool HasWriteAccess(const Principal& principal, FileId file_id) const;

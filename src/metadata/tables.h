@@ -6,7 +6,6 @@
 #include "metadata/changes/directory_history.h"
 #include "metadata/changes/removal_history.h"
 #include "metadata/cluster/cluster_state.h"
-#include "metadata/mutations/emptied_directories.h"
 #include "metadata/namespace/extent_store.h"
 #include "metadata/namespace/inode_table.h"
 #include "metadata/namespace/lock_table.h"
@@ -38,14 +37,8 @@ struct Tables {
   absl::btree_set<uint32_t> delegation_groups;
   DirectoryHistory directory_history;
   RemovalHistory removal_history;
-  // Replaces `removal_history` below feature level 3. No result of a command may depend on it.
-  RemovalHistory unreplicated_removals;
-  // The same for the removals and attribute changes of directories. Its versions are log indexes.
-  RemovalHistory unreplicated_directory_changes;
   ExtentStore extents{cluster};
   InodeTable inodes;
-  // Not replicated.
-  EmptiedDirectories emptied_directories{inodes};
   // Includes released inodes, and those that tree snapshots have yet to copy.
   MemoryLedger inode_memory;
   TreeCopier copier{inodes, extents, cluster};

@@ -64,11 +64,6 @@ class RefusedPublicationScenario : public ClusterScenario {
   }
 };
 
-TEST_F(RefusedPublicationScenario, RepetitionNearTheQuotaAtLevel2) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  RecordRepetition(*CreateRefusedWriter(), "/team/file");
-}
-
 TEST_F(RefusedPublicationScenario, RepetitionAfterThePathBecameADirectory) {
   const auto writer = CreateRefusedWriter();
   ASSERT_OK(client_.RunTask(client_.core->Remove("/team/file")));

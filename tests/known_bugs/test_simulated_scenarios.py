@@ -39,8 +39,7 @@ def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, opera
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-@pytest.mark.parametrize("trigger", ["NearTheQuotaAtLevel2", "AfterThePathBecameADirectory",
-                                     "OutsideAFullTeam"])
+@pytest.mark.parametrize("trigger", ["AfterThePathBecameADirectory", "OutsideAFullTeam"])
 def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenario, trigger):
     published_count = measure_scenario(f"Repetition{trigger}", "published_count")
     check_promise(published_count == 1, "the repetition of PublishFile failed")

@@ -158,14 +158,6 @@ TEST_F(FaultyClientTest, CommitWithoutReceiptDoesNotWaitForASilentReplica) {
   EXPECT_LT(GetWorld().GetTime() - start_time, 500ms);
 }
 
-TEST_F(FaultyClientTest, RemovalWithLevel3OptionsIsNotRefusedAtLevel2) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartFaultyClient();
-  const FileId file_id = Mutate("create_directory {path: '/faulty/d'}").value().file().file_id();
-  EXPECT_OK(Mutate(StrFormat(
-      "remove {path: '/faulty/d' expected_file_id: %d removes_empty_parents: true}", file_id)));
-}
-
 TEST_F(FaultyClientTest, OversizedPathIsNotQuotedInAStoredResult) {
   StartFaultyClient();
   const FileId directory_id =
@@ -179,8 +171,7 @@ TEST_F(FaultyClientTest, OversizedPathIsNotQuotedInAStoredResult) {
   EXPECT_OK(results[1]);
 }
 
-TEST_F(FaultyClientTest, LeaderRefusesContentOfSymlinkAtLevel2) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
+TEST_F(FaultyClientTest, RefusesContentOfSymlink) {
   StartFaultyClient();
   ClientCore& core = *node_.core;
   const std::string link = "/faulty/link";

@@ -158,8 +158,15 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     auto entry = deletions.lower_bound(next_chunk_id);
     for (size_t count = 0; entry != deletions.end() && count < kDeletionsPerStep;
          ++entry, ++count) {
-      if (context.GetChunks().FindChunk(entry->first) != nullptr &&
-          deletion_checker.PrepareRemoval(disk, entry->first, RemovalKind::kDisk)) {
+      const auto blocker = deletion_checker.PrepareRemoval(disk, entry->first, RemovalKind::kDisk);
+      if (blocker == DeletionBlocker::kLaggingMaster) {
+        add_replica([&] {
+          return absl::StrFormat(
+              "a master that is behind may need the replica of chunk %016x; start or replace the "
+              "master that `rackfs status` reports",
+              entry->first);
+        });
+      } else if (blocker && context.GetChunks().FindChunk(entry->first) != nullptr) {
         kept_chunk_ids.push_back(entry->first);
       }
     }

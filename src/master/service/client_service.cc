@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "common/error_proto.h"
-#include "master/service/absence_conditions.h"
 #include "master/service/audit_log.h"
 #include "master/service/feature_check.h"
 #include "metadata/mutations/client_commands.h"
+#include "metadata/mutations/request_checks.h"
 #include "protocol/master_methods.h"
 #include "protocol/mutation_size.h"
 #include "protocol/request_batch.h"
@@ -87,8 +87,6 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       commit_verifier_(runtime, chunkserver_client, keys, log, locator),
       refusal_auditor_(runtime),
       delegations_(runtime, rpc_server, log),
-      removal_checker_(runtime, log),
-      directory_pruner_(runtime, log, std::bind_front(&ClientService::ApplyOwnMutation, this)),
       mutation_credits_(runtime, {}),
       query_credits_(runtime, {}),
       mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),
@@ -96,7 +94,6 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       mutation_gate_(runtime, log.GetState(), memory_limits),
       query_scheduler_(runtime, kQueryTimePerTurn) {
   runtime.Spawn(mutation_gate_.PublishMetrics());
-  runtime.Spawn(directory_pruner_.RunPruning());
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
                              EstimateQueryReplyBytes);
@@ -129,27 +126,14 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   CO_RETURN_IF_ERROR(CheckMutationSize(mutation.ByteSizeLong()));
   CO_RETURN_IF_ERROR(
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
-  log_.GetState().FenceStagingWriters(caller, mutation);
-  CO_RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
-  const std::optional<metadata::ExpectedEntry> condition = removal_checker_.FindCondition(mutation);
-  const AbsenceConditions absence_conditions({&mutation, 1},
-                                             log_.GetClusterState().GetFeatureLevel());
-  const bool removes_empty_parents = mutation.remove().removes_empty_parents();
-  DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
+  CO_RETURN_IF_ERROR(metadata::CheckLoggable(mutation));
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
-  CO_RETURN_IF_ERROR(CheckKeyIsUnique(mutation, log_.GetClusterState()));
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
-  // Below level 3 it changes no replicated state, and informs metadata::EmptiedDirectories.
-  if (removes_empty_parents) mutation.mutable_remove()->set_removes_empty_parents(true);
   const bool changes_readability = delegations_.ChangesReadability(caller, mutation);
   auto purged_scopes = delegations_.ListPurgedScopes(caller, mutation);
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(principal, mutation, permit));
-  if (condition) {
-    CO_RETURN_IF_ERROR(
-        co_await removal_checker_.WaitForConflicts(command, *condition, context.deadline));
-  }
 
   // No audited operation of such a key can take effect.
   const bool is_read_only = IsReadOnlyKey(principal.key_id);
@@ -164,19 +148,11 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   std::optional<proto::SetLock> lock_request;
   if (mutation.has_set_lock()) lock_request = mutation.set_lock();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
-  const absl::Status refusal =
-      condition ? removal_checker_.CheckCondition(command, *condition) : absl::OkStatus();
-  absence_conditions.RefuseViolations(log_.GetState(), caller);
-  RemovalChecker::Record removal = removal_checker_.AddProposal(principal, mutation);
-  // `reservation`, `change` and `removal` must last for as long as the command can be chosen.
+  // `reservation` and `change` must last for as long as the command can be chosen.
   absl::StatusOr<proto::MutationResponse> response =
       co_await log_.ProposeClientCommand(std::move(command), kNoDeadline);
   reservation.reset();
   change.reset();
-  removal.reset();
-  if (response.ok() && !refusal.ok() && DecodeError(response->error()).code() == refusal.code()) {
-    *response->mutable_error() = EncodeError(refusal);
-  }
 
   const absl::Status result = response.ok() ? DecodeError(response->error()) : response.status();
   team_load_.RecordRequests(principal.team_id, 1, result.ok() ? commit_bytes : 0, 0);
@@ -201,14 +177,6 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   response->set_credit_count(credit_request.GrantCredits());
   response->set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::MutationResponse>{*std::move(response)};
-}
-
-Task<absl::StatusOr<proto::MutationResponse>> ClientService::ApplyOwnMutation(
-    proto::MutationRequest request, TimePoint deadline) {
-  const RequestContext context = {.principal = {.is_server = true}, .deadline = deadline};
-  CO_ASSIGN_OR_RETURN(Message<proto::MutationResponse> response,
-                      co_await HandleMutation(context, {std::move(request)}));
-  co_return std::move(response.header);
 }
 
 Task<absl::StatusOr<Message<proto::QueryResponse>>> ClientService::HandleQuery(
@@ -238,43 +206,22 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   CO_RETURN_IF_ERROR(CheckMutationSize(request.header.requests().size()));
   CO_ASSIGN_OR_RETURN(const auto messages, SplitBatch(request.header.requests()));
   CO_RETURN_IF_ERROR(CheckFieldCount(*proto::MutationRequest::descriptor(), messages));
-  bool has_effect = false;
-  absl::StatusOr<Message<proto::BatchResponse>> response =
-      co_await ApplyBatch(context, request.header, messages, has_effect);
-  if (response.ok() || !has_effect) co_return response;
-  // A refusal would tell the client that nothing has changed. After this error it repeats the
-  // batch.
-  co_return absl::UnavailableError(
-      absl::StrFormat("a part of the batch was applied: %s", response.status().message()));
-}
-
-Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::ApplyBatch(
-    RequestContext context, const proto::BatchRequest& request,
-    std::span<const std::string_view> messages, bool& has_effect) {
-  if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel3)) {
-    CO_RETURN_IF_ERROR(co_await ApplyFencedPublications(context, messages, has_effect));
-  }
   proto::ClientCommand command = CreateClientCommand(context.principal);
   MutationBatch batch(messages);
   const size_t mutation_count = messages.size();
-  size_t cost = std::max(mutation_count, request.requests().size() / kMutationBytesPerCost);
+  size_t cost = std::max(mutation_count, request.header.requests().size() / kMutationBytesPerCost);
   for (const auto& mutation : batch.GetMutations()) cost += GetParentCreationCost(mutation);
   CreditAllocator::Request credit_request(mutation_credits_, context.team_id, context.connection_id,
                                           cost);
   CO_ASSIGN_OR_RETURN(FairQueue::Permit permit,
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
-  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.session_id()));
+  CO_RETURN_IF_ERROR(co_await AdmitMutation(context, request.header.session_id()));
   CO_RETURN_IF_ERROR(co_await commit_verifier_.VerifyCommits(
       metadata::GetCaller(command), batch.GetMutations(), permit, context.deadline));
-  const AbsenceConditions absence_conditions(batch.GetMutations(),
-                                             log_.GetClusterState().GetFeatureLevel());
   CO_ASSIGN_OR_RETURN(auto reservation, co_await AdmitBatch(batch, command, context.deadline));
   CO_ASSIGN_OR_RETURN(const auto mutations, SplitBatch(command.batch()));
   CO_ASSIGN_OR_RETURN(auto change,
                       co_await delegations_.RevokeReadRights(context.principal, mutations, permit));
-  if (absence_conditions.RefuseViolations(log_.GetState(), metadata::GetCaller(command))) {
-    command.set_batch(batch.EncodeRequests());
-  }
   CO_ASSIGN_OR_RETURN(proto::BatchResponse response,
                       co_await log_.ProposeClientBatch(std::move(command), kNoDeadline));
   reservation.reset();
@@ -282,7 +229,7 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::ApplyBatch(
   batch.InsertRefusals(response);
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
-  co_await delegations_.RecallDelegations(request.session_id(), response, permit);
+  co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
   response.set_credit_count(credit_request.GrantCredits());
   response.set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::BatchResponse>{std::move(response)};
@@ -337,22 +284,6 @@ Task<absl::StatusOr<Message<proto::KeepAliveResponse>>> ClientService::HandleKee
   co_return Message<proto::KeepAliveResponse>{std::move(response)};
 }
 
-Task<absl::Status> ClientService::ApplyFencedPublications(
-    RequestContext context, std::span<const std::string_view> mutations, bool& has_effect) {
-  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
-  const TeamId caller = metadata::GetCaller(CreateClientCommand(context.principal));
-  for (const std::string_view bytes : mutations) {
-    Message<proto::MutationRequest> request;
-    if (request.header.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-        log_.GetState().FenceStagingWriters(caller, request.header)) {
-      CO_ASSIGN_OR_RETURN(const Message<proto::MutationResponse> response,
-                          co_await HandleMutation(context, std::move(request)));
-      has_effect |= !response.header.has_error();
-    }
-  }
-  co_return absl::OkStatus();
-}
-
 Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionId session_id) {
   if (const absl::Status refusal = log_.AdmitLeaderRequest(context); !refusal.ok()) {
     // A client reports its last error, which can be the redirection of a follower.
@@ -377,11 +308,8 @@ Task<absl::Status> ClientService::AdmitMutation(RequestContext context, SessionI
 Task<absl::StatusOr<MutationGate::Reservation>> ClientService::AdmitBatch(
     MutationBatch& batch, proto::ClientCommand& command, TimePoint deadline) {
   const TeamId caller = metadata::GetCaller(command);
-  for (proto::MutationRequest& mutation : batch.GetMutations()) {
-    DropOptionalFields(mutation, log_.GetClusterState().GetFeatureLevel());
-  }
   batch.RefuseMutations([&](const proto::MutationRequest& mutation) {
-    RETURN_IF_ERROR(log_.GetState().CheckLoggable(caller, mutation));
+    RETURN_IF_ERROR(metadata::CheckLoggable(mutation));
     return CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel());
   });
   while (true) {

@@ -11,10 +11,8 @@
 #include "master/service/chunk_locator.h"
 #include "master/service/commit_verifier.h"
 #include "master/service/credit_allocator.h"
-#include "master/service/directory_pruner.h"
 #include "master/service/mutation_batch.h"
 #include "master/service/mutation_gate.h"
-#include "master/service/removal_checker.h"
 #include "master/service/team_load_tracker.h"
 #include "proto/master.pb.h"
 #include "rpc/fair_queue.h"
@@ -35,20 +33,6 @@ class ClientService {
                 const metadata::MemoryLimits& memory_limits);
 
  private:
-  // Logs each publication of a batch that MetadataState::FenceStagingWriters() replaces, because a
-  // batch cannot hold the replacement. The batch then gets the result from the session. Sets
-  // `has_effect` if one succeeds. The arguments must outlive the call.
-  Task<absl::Status> ApplyFencedPublications(RequestContext context,
-                                             std::span<const std::string_view> mutations,
-                                             bool& has_effect);
-  // `messages` are those of `request`. Sets `has_effect` if a later error cannot be a refusal. The
-  // arguments must outlive the call.
-  Task<absl::StatusOr<Message<proto::BatchResponse>>> ApplyBatch(
-      RequestContext context, const proto::BatchRequest& request,
-      std::span<const std::string_view> messages, bool& has_effect);
-  Task<absl::StatusOr<proto::MutationResponse>> ApplyOwnMutation(proto::MutationRequest request,
-                                                                 TimePoint deadline);
-
   Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
       RequestContext context, Message<proto::MutationRequest> request);
   Task<absl::StatusOr<Message<proto::QueryResponse>>> HandleQuery(
@@ -89,8 +73,6 @@ class ClientService {
   CommitVerifier commit_verifier_;
   RefusalAuditor refusal_auditor_;
   DelegationService delegations_;
-  RemovalChecker removal_checker_;
-  DirectoryPruner directory_pruner_;
   // Separate, so that a slow log does not delay queries.
   CreditAllocator mutation_credits_;
   CreditAllocator query_credits_;

@@ -79,21 +79,13 @@ TEST_F(AbsentPathTest, CreationWithAttributesChangesANewOrExistingDirectory) {
 class OlderVersionTest : public AbsentPathTest {
  protected:
   void SetUp() override { ApplyText("cluster {raise_feature_level {feature_level: 2}}"); }
-
-  uint64_t FetchDirectoryVersion() {
-    return GetDetail(GetFileInfo("@0").status(), ErrorDetail::kNamespaceVersion).value();
-  }
-
-  absl::Status CheckUnchanged(uint64_t version) {
-    return GetState().CheckExpectedEntry(kAdministratorTeamId, {}, {"/top", std::nullopt, version});
-  }
 };
 
 TEST_F(OlderVersionTest, RaiseToLevel3RefusesEarlierVersions) {
   const uint64_t version = LookUpAbsentPath();
   ASSERT_OK(PutFile("/top/a/file", 1));
   ASSERT_OK(Mutate("remove {path: '/top/a/file'}"));
-  const uint64_t directory_version = FetchDirectoryVersion();
+  const uint64_t directory_version = uint64_t{1} << 63 | 1;
   ApplyText("cluster {raise_feature_level {feature_level: 3}}");
 
   EXPECT_THAT(PublishIfAbsent(version), HasReason(ErrorReason::kFileChanged));
@@ -103,48 +95,16 @@ TEST_F(OlderVersionTest, RaiseToLevel3RefusesEarlierVersions) {
   EXPECT_OK(PublishIfAbsent(LookUpAbsentPath()));
 }
 
-TEST_F(OlderVersionTest, PathStaysAbsentWhenItsEmptiedParentIsPruned) {
-  const uint64_t version = LookUpAbsentPath();
-  ASSERT_OK(PutFile("/top/a/other", 1));
-  const auto has_stayed_absent = [&](const char* path) {
-    return GetState().HasStayedAbsent(kAdministratorTeamId, {path, version});
-  };
-  ASSERT_OK(Mutate("remove {path: '/top/a/other'}"));
-  ASSERT_OK(Mutate("remove {path: '/top/a' purge: true expected_kind: KIND_DIRECTORY}"));
-  EXPECT_FALSE(has_stayed_absent("/top/a"));
-  EXPECT_TRUE(has_stayed_absent("/top/a/file"));
-  EXPECT_FALSE(has_stayed_absent("/top/a/other"));
-
-  // A bucket is never pruned.
-  ASSERT_OK(Mutate("remove {path: '/top' purge: true expected_kind: KIND_DIRECTORY}"));
-  EXPECT_FALSE(has_stayed_absent("/top/a/file"));
-}
-
 TEST_F(OlderVersionTest, PublicationCanIgnoreEvictedRemovals) {
   const uint64_t version = LookUpAbsentPath();
   ASSERT_OK(PutFile("/other", 1));
   ASSERT_OK(LoadRecords(GetRecords(), GetState()));
-  EXPECT_FALSE(GetState().HasStayedAbsent(kAdministratorTeamId, {"/file", version, false}));
-  EXPECT_TRUE(GetState().HasStayedAbsent(kAdministratorTeamId, {"/file", version, true}));
 
   ApplyText("cluster {raise_feature_level {feature_level: 3}}");
   EXPECT_THAT(PublishIfAbsent(version), HasReason(ErrorReason::kFileChanged));
   EXPECT_OK(Mutate(StrFormat(
       "commit {create {path: '/file' absent_since_version: %d ignores_evicted_removals: true}}",
       version)));
-}
-
-TEST_F(OlderVersionTest, MasterThatLoadedASnapshotRefusesEarlierDirectoryVersions) {
-  ASSERT_OK(Mutate("create_directory {path: '/top'}"));
-  const uint64_t version = FetchDirectoryVersion();
-  EXPECT_OK(CheckUnchanged(version));
-  ASSERT_OK(Mutate("update_file {file {path: '/top'} set_attributes {key: 'marker'}}"));
-  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
-  EXPECT_THAT(CheckUnchanged(version), HasReason(ErrorReason::kFileChanged));
-
-  ASSERT_OK(Mutate("create_directory {path: '/other'}"));
-  EXPECT_THAT(CheckUnchanged(version), HasReason(ErrorReason::kFileChanged));
-  EXPECT_OK(CheckUnchanged(FetchDirectoryVersion()));
 }
 
 TEST(RemovalHistoryTest, EvictedRemovalConcernsEveryOlderVersion) {

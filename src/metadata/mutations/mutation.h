@@ -114,7 +114,7 @@ class Mutation {
   // where no directory on that way has attributes.
   std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
   // Precedes the rename or removal of `path`.
-  void RecordRemoval(const ResolvedPath& path, bool is_pruning = false);
+  void RecordRemoval(const ResolvedPath& path);
   // Returns ErrorReason::kFileChanged unless the directory `path` is unchanged since `version`.
   absl::Status CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const;
   // Makes CheckDirectoryUnchanged() fail for earlier versions. Needs feature level 3.

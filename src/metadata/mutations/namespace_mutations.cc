@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/check.h"
-#include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutations/mutation.h"
@@ -135,11 +134,7 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   RETURN_IF_ERROR(CheckRemovable(path));
   const std::optional<ResolvedPath> parent =
       request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
-  // Below level 3 an emptied parent is pruned by a removal of its own. Its entries stay absent.
-  const bool is_pruning = !tables_.cluster.HasFeatureLevel(kFeatureLevel3) &&
-                          request.expected_kind() == proto::Remove::KIND_DIRECTORY &&
-                          request.purge() && !request.recursive() && path.components.size() > 1;
-  RecordRemoval(path, is_pruning);
+  RecordRemoval(path);
   if (parent) RecordDirectoryChange(*parent);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
@@ -166,23 +161,18 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
   return path;
 }
 
-void Mutation::RecordRemoval(const ResolvedPath& path, bool is_pruning) {
+void Mutation::RecordRemoval(const ResolvedPath& path) {
   RecordDirectoryChange(path);
-  RemovalHistory& history = tables_.cluster.HasFeatureLevel(kFeatureLevel3)
-                                ? tables_.removal_history
-                                : tables_.unreplicated_removals;
-  history.AddRemoval(path.team_id, is_pruning ? GetAttributePath(path.components) : path.components,
-                     tables_.last_sequence);
-  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3) && tables_.inodes[path.slot].IsDirectory()) {
-    tables_.unreplicated_directory_changes.AddRemoval(path.team_id, path.components,
-                                                      tables_.cluster.GetLogIndex());
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
+    tables_.removal_history.AddRemoval(path.team_id, path.components, tables_.last_sequence);
   }
 }
 
 absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_t version) const {
-  if (!IsLogIndexVersion(version) &&
-      !tables_.removal_history.MayHaveRemoval(path.team_id, GetAttributePath(path.components),
-                                              version)) {
+  // Release 0.3.0 set this bit in the versions of level 2, which the history does not cover.
+  const bool is_log_index = (version >> 63) != 0;
+  if (!is_log_index && !tables_.removal_history.MayHaveRemoval(
+                           path.team_id, GetAttributePath(path.components), version)) {
     return absl::OkStatus();
   }
   return MakeFileChangedError(absl::StrFormat("%s may have changed: unchanged_since_version=%d",
@@ -190,17 +180,11 @@ absl::Status Mutation::CheckDirectoryUnchanged(const ResolvedPath& path, uint64_
 }
 
 absl::Status Mutation::AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request) {
+  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) return absl::OkStatus();
   const std::string id_path = absl::StrFormat("@%d", tables_.inodes.GetFileId(slot));
   const absl::StatusOr<ResolvedPath> path = ResolveWritablePath(id_path);
   const bool changes_attributes =
       !request.set_attributes().empty() || !request.removed_attribute_keys().empty();
-  if (!tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
-    if (path.ok() && changes_attributes) {
-      tables_.unreplicated_directory_changes.AddRemoval(
-          path->team_id, GetAttributePath(path->components), tables_.cluster.GetLogIndex());
-    }
-    return absl::OkStatus();
-  }
   RETURN_IF_ERROR(path.status());
   if (request.has_unchanged_since_version()) {
     RETURN_IF_ERROR(CheckDirectoryUnchanged(*path, request.unchanged_since_version()));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/namespace_version.h"
 #include "common/status.h"
 #include "common/symlink.h"
 #include "metadata/metadata_limits.h"
@@ -43,61 +42,7 @@ absl::Status CheckStringLengths(const google::protobuf::Message& message) {
   return absl::OkStatus();
 }
 
-// The state machine reports the references that do not resolve.
-absl::Status CheckSymlinkUse(const Tables& tables, TeamId caller,
-                             const proto::MutationRequest& request) {
-  for (const proto::Concatenate::Source& source : request.concatenate().sources()) {
-    const auto file = ResolveFile(tables, caller, source.file(), proto::ACCESS_LEVEL_READ);
-    if (file.ok()) RETURN_IF_ERROR(CheckSourceNotSymlink(tables, file->slot, source.file()));
-  }
-  const proto::Commit& commit = request.commit();
-  const bool is_write = commit.has_append() || commit.has_record_append() || commit.has_write_at();
-  if (!is_write && !request.has_truncate()) return absl::OkStatus();
-  const proto::FileReference& reference = is_write ? commit.file() : request.truncate().file();
-  const auto file = ResolveFile(tables, caller, reference, proto::ACCESS_LEVEL_WRITE);
-  return file.ok() ? CheckNotSymlink(tables, file->slot, reference) : absl::OkStatus();
-}
-
 }  // namespace
-
-absl::Status CheckExpectedEntry(const Tables& tables, TeamId caller,
-                                const proto::MutationRequest& request,
-                                const ExpectedEntry& expected) {
-  if (HasRecordedResult(tables, request)) return absl::OkStatus();
-  const auto resolve = request.has_remove() ? ResolvePresentPath : ResolvePath;
-  const absl::StatusOr<ResolvedPath> path =
-      resolve(tables, caller, expected.path, proto::ACCESS_LEVEL_WRITE);
-  // The version of an update concerns only a directory outside the trash.
-  if (request.has_update_file() && !(path.ok() && tables.inodes[path->slot].IsDirectory())) {
-    return absl::OkStatus();
-  }
-  RETURN_IF_ERROR(path.status());
-  const FileId file_id = path->IsPresent() ? tables.inodes.GetFileId(path->slot) : 0;
-  if (expected.file_id && file_id != *expected.file_id) {
-    return MakeFileChangedError(
-        absl::StrFormat("%s has changed: expected_file_id=%d actual_file_id=%d", expected.path,
-                        *expected.file_id, file_id));
-  }
-  if (!expected.unchanged_since_version) return absl::OkStatus();
-  const uint64_t log_index = *expected.unchanged_since_version & ~kLogIndexVersionFlag;
-  // The history ends with a raise of the level.
-  if (!tables.cluster.HasFeatureLevel(kFeatureLevel3) &&
-      !tables.unreplicated_directory_changes.MayHaveRemoval(
-          path->team_id, GetAttributePath(path->components), log_index)) {
-    return absl::OkStatus();
-  }
-  return MakeFileChangedError(
-      absl::StrFormat("%s may have changed: log_index=%d", expected.path, log_index));
-}
-
-bool HasStayedAbsent(const Tables& tables, TeamId caller, const AbsentPath& condition) {
-  const auto path = ResolvePath(tables, caller, condition.path, proto::ACCESS_LEVEL_WRITE);
-  // A pruning is recorded under the attribute path, so that it concerns no descendant.
-  return path.ok() && !path->IsPresent() &&
-         !tables.unreplicated_removals.MayHaveRemoval(
-             path->team_id, GetAttributePath(path->components), condition.version,
-             condition.ignores_evicted_removals);
-}
 
 absl::Status CheckNotSymlink(const Tables& tables, InodeSlot slot,
                              const proto::FileReference& reference) {
@@ -129,14 +74,9 @@ absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::Mutatio
   return absl::OkStatus();
 }
 
-absl::Status CheckLoggable(const Tables& tables, TeamId caller,
-                           const proto::MutationRequest& request) {
+absl::Status CheckLoggable(const proto::MutationRequest& request) {
   if (request.has_refusal()) return absl::InvalidArgumentError("only a leader may set `refusal`");
-  if (request.ByteSizeLong() > kMaxStringBytes) RETURN_IF_ERROR(CheckStringLengths(request));
-  if (tables.cluster.HasFeatureLevel(kFeatureLevel3) || HasRecordedResult(tables, request)) {
-    return absl::OkStatus();
-  }
-  return CheckSymlinkUse(tables, caller, request);
+  return request.ByteSizeLong() > kMaxStringBytes ? CheckStringLengths(request) : absl::OkStatus();
 }
 
 }  // namespace rackfs::metadata

@@ -23,13 +23,6 @@ class StagingTest : public StateFixture {
     EXPECT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", file_id)));
   }
 
-  proto::MutationRequest MakeFencedPublication(FileId file_id, uint64_t size) {
-    auto request = ParseText<proto::MutationRequest>(StrFormat(
-        "publish_staging_file {file_id: %d expected_size: %d target {path: '/f'}}", file_id, size));
-    GetState().FenceStagingWriters(kAdministratorTeamId, request);
-    return request;
-  }
-
   // Makes `team` the current client.
   std::vector<std::string> ListUploadTargets(const std::string& team, FileId start_after = 0) {
     SelectClient(team);
@@ -102,23 +95,6 @@ TEST_F(StagingTest, FeatureLevel1KeepsTheIdOfAResumedAndPublishedFile) {
   const FileId file_id = StageFile("/f", 10, "key");
   EXPECT_EQ(StageFile("/f", 10, "key"), file_id);
   EXPECT_EQ(PublishFile(file_id, 10).value().file().file_id(), file_id);
-}
-
-TEST_F(StagingTest, FencedPublicationRefusesEarlierWritersAtFeatureLevel1) {
-  const FileId file_id = StageFile("/f", 10, "key");
-  ASSERT_OK(Mutate("set_quota {team: 'admin' max_bytes: 10 max_files: 1}"));
-  ASSERT_OK(Mutate(MakeFencedPublication(file_id, 10)));
-  ExpectWritesRefused(file_id);
-  EXPECT_EQ(GetFileInfo("/f").value().size(), 10U);
-}
-
-TEST_F(StagingTest, FencedPublicationRequiresTheExpectedContent) {
-  const FileId file_id = StageFile("/f", 10, "key");
-  EXPECT_THAT(Mutate(MakeFencedPublication(file_id, 9)), HasReason(ErrorReason::kFileChanged));
-  const proto::MutationRequest outdated = MakeFencedPublication(file_id, 10);
-  ASSERT_OK(Mutate(StrFormat("truncate {file {file_id: %d} size: 20}", file_id)));
-  EXPECT_THAT(Mutate(outdated), HasReason(ErrorReason::kFileChanged));
-  EXPECT_THAT(Mutate(MakeFencedPublication(file_id, 20)), HasCode(StatusCode::kFailedPrecondition));
 }
 
 TEST_F(StagingTest, ResumptionKeepsTheContentAndRefusesTheEarlierWriter) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/namespace_version.h"
 #include "common/status.h"
 #include "metadata/changes/moved_files.h"
 #include "metadata/metadata_limits.h"
@@ -37,14 +36,7 @@ class Query {
         ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_READ);
     const absl::Status& status = file.status();
     if (absl::IsNotFound(status) || GetReason(status) == ErrorReason::kNotDirectory) {
-      const std::string& path = request.file().path();
-      if (tables_.cluster.HasFeatureLevel(kFeatureLevel3) || path.starts_with('/')) {
-        return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
-      }
-      if (path.starts_with('@')) {
-        return WithDetail(status, ErrorDetail::kNamespaceVersion,
-                          kLogIndexVersionFlag | tables_.cluster.GetLogIndex());
-      }
+      return WithDetail(status, ErrorDetail::kNamespaceVersion, tables_.last_sequence);
     }
     if (file.ok()) SetFile(*file);
     return status;
@@ -62,10 +54,6 @@ class Query {
     SetPageLimit(request.limit());
     are_entries_deleted_ = file.state == InodeState::kTrashed;
     if (request.has_tree() && file.slot != kRootSlot) {
-      if (tables_.emptied_directories.AwaitsRemoval(file.slot)) {
-        return absl::NotFoundError(
-            absl::StrFormat("%s was removed with its last entry", DescribeFile(reference)));
-      }
       SetFile(file);
       return VisitTree(tables_, file.slot, request, [&](const std::string& key, InodeSlot slot) {
         return AddTreeEntry(key, slot);

@@ -24,7 +24,6 @@ class TreeTraversal {
     const auto visit_entry = [&](InodeSlot child) {
       const std::string name = GetSortKey(tables_.inodes[child]);
       if (!name.starts_with(name_prefix)) return false;
-      if (tables_.emptied_directories.AwaitsRemoval(child)) return true;
       const std::string child_key = key + name;
       if (const std::optional<std::string> group = FindGroup(child_key)) {
         if (*group > request_.start_after()) is_stopped_ = !visitor_(child_key, child);
@@ -67,7 +66,8 @@ class TreeTraversal {
 
   bool IsListed(InodeSlot slot) const {
     const Inode& inode = tables_.inodes[slot];
-    return !inode.IsDirectory() || tables_.emptied_directories.AppearsEmpty(slot) ||
+    return !inode.IsDirectory() ||
+           (!inode.IsIncomplete() && inode.GetUsage().GetEntryCount() == 1) ||
            FindAttribute(inode, request_.tree().marker_attribute());
   }
 

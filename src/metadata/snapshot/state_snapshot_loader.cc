@@ -90,9 +90,6 @@ class Loader : public SnapshotLoader {
     if (header.removal_keys_size() != header.removal_versions_size()) {
       return MakeSnapshotError("each removal must have a key and a version");
     }
-    tables_->unreplicated_removals.SetEvictedVersion(header.last_sequence());
-    // The next command tells the log index.
-    tables_->unreplicated_directory_changes.SetEvictedVersion(UINT64_MAX);
     tables_->removal_history.SetEvictedVersion(header.evicted_removal_version());
     for (int index = 0; index < header.removal_keys_size(); ++index) {
       tables_->removal_history.AddRemoval(

@@ -109,7 +109,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.transfer_weight = random.ChooseValue({0, 0, 1, 4});
   if (random.DrawBernoulli(0.5)) scenario.cluster.write_tuning = DrawWriteTuning(random);
   if (random.DrawBernoulli(0.2))
-    scenario.cluster.master.control.initial_feature_level = kFeatureLevel1;
+    scenario.cluster.master.control.initial_feature_level = kFeatureLevel3;
   if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
   if (random.DrawBernoulli(0.4)) AddMediumFaults(random, scenario);
   for (const FaultKind kind : {FaultKind::kDisconnectLeader, FaultKind::kFlapRack}) {
@@ -119,8 +119,6 @@ Scenario DrawScenario(uint64_t seed) {
       .sample_size = random.ChooseValue<size_t>({2, 16}),
       .initial_cost = random.ChooseValue<Duration>({200ms, 2s})};
   if (random.DrawBernoulli(0.1)) scenario.faults.kinds.push_back(FaultKind::kStopChunkservers);
-  FeatureLevel& level = scenario.cluster.master.control.initial_feature_level;
-  if (level == kMaxFeatureLevel && random.DrawBernoulli(0.2)) level = kFeatureLevel2;
   return scenario;
 }
 

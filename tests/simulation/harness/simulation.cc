@@ -202,9 +202,7 @@ class Simulation {
     world_.RunFor(10s);
     const ClientNode client = cluster_.StartClient("verifier");
     proto::AdministrationRequest request;
-    request.mutable_accept_restore()->set_discards_later_backup(
-        backup_name == "older" ||
-        scenario_.cluster.master.control.initial_feature_level < kFeatureLevel3);
+    request.mutable_accept_restore()->set_discards_later_backup(backup_name == "older");
     RETURN_IF_ERROR(client.RunTask(client.core->AdministerCluster(request)).status());
     world_.RunFor(30s);
     return CloseClient(client);

@@ -296,6 +296,24 @@ TEST_F(RestoreDataTest, MigrationFreesTheSourcesOfACompactionOnceEveryMasterHasI
   EXPECT_LT(ListReplicas(SelectNodes()).size(), replica_count);
 }
 
+TEST_F(RestoreDataTest, DrainAfterAMigrationWaitsForAMasterThatMissedACompaction) {
+  ServerNode& follower = MigrateAfterMissedCompaction();
+  const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
+  std::string server_name;
+  for (DiskIndex disk = 0; disk < state.GetServers().GetDiskCount(); ++disk) {
+    if (!state.GetPendingDeletions(disk).empty()) {
+      server_name = state.GetServers().GetServerOfDisk(disk).name;
+    }
+  }
+  ASSERT_OK(Drain(server_name));
+  GetWorld().RunFor(30s);
+  EXPECT_THAT(Drain(server_name).value().wait_cause(), HasSubstr("a master that is behind"));
+
+  StartNodes({&follower});
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(Drain(server_name).value().remaining_replicas(), 0);
+}
+
 TEST_F(RestoreDataTest, RestoreOnAHostWithASlowClockCanBeAccepted) {
   StartCluster(1);
   CreateBackup();
@@ -425,22 +443,6 @@ TEST_F(RestoreDataTest, TwoRestoresWithOneEpochIssueDifferentKeys) {
     CutPower(SelectNodes(prefix));
   }
   EXPECT_EQ(secrets.size(), 2);
-}
-
-TEST_F(RestoreDataTest, KeyAfterARestoreAtLevel2NeedsAMajorityOfTheChunkservers) {
-  options_.master.control.initial_feature_level = kFeatureLevel2;
-  StartCluster(1);
-  CreateBackup();
-  CutPower(SelectNodes());
-  RestoreBackup();
-  StartNodes(SelectNodes("chunkserver0-"));
-  ASSERT_OK(AcceptWithoutQuorum());
-  EXPECT_THAT(client_.RunTask(client_.core->CreateTeam("team")).status().message(),
-              HasSubstr("majority of the chunkservers"));
-  // The administrator needs a key to remove the missing servers.
-  EXPECT_OK(client_.RunTask(client_.core->CreateAccessKey("admin")));
-  StartNodes(SelectNodes());
-  EXPECT_OK(client_.RunTask(client_.core->CreateTeam("team")));
 }
 
 TEST_F(RestoreDataTest, MasterWithLostCommitsFreezesTheClusterAndCanRecoverThem) {

@@ -193,11 +193,7 @@ class TransferWorkload final : public Workload {
     CO_ASSIGN_OR_RETURN(const UploadPage page, co_await client.ListUploads());
     std::vector<uint64_t> file_ids;
     for (const UploadEntry& entry : page.entries) {
-      // Feature level 1 records no target, but no other workload uses keys.
-      if (entry.target_path == target.path ||
-          (entry.target_path == "/" && !entry.file.name.empty())) {
-        file_ids.push_back(entry.file.file_id);
-      }
+      if (entry.target_path == target.path) file_ids.push_back(entry.file.file_id);
     }
     co_return co_await client.DiscardStagingFiles(std::move(file_ids));
   }

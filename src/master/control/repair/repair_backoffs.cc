@@ -49,8 +49,7 @@ void RepairBackoffs::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outco
   // The timeout itself has spaced the attempts.
   if (!is_unreadable && task.has_expired) backoff.delays = {};
   history.has_unreadable_block |= is_unreadable;
-  history.allows_partial_copy =
-      history.has_unreadable_block && context_.GetState().HasFeatureLevel(kFeatureLevel2);
+  history.allows_partial_copy = history.has_unreadable_block;
   history.full_holders = history.allows_partial_copy ? FindFullHolders(chunk_id) : DiskList();
   if (is_unreadable && !has_new_source) {
     history.has_failed_merge |= task.request.needs_all_sources;

@@ -1,4 +1,4 @@
-// What the leader does for clients below feature level 3, whose log cannot.
+// Mutations that require an entry, an absent path or an unchanged directory.
 #include <string>
 #include <vector>
 
@@ -15,7 +15,8 @@ using absl::StrFormat;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
-class OlderLevelTest : public ControlTest, public ::testing::WithParamInterface<FeatureLevel> {
+class ConditionalMutationTest : public ControlTest,
+                                public ::testing::WithParamInterface<FeatureLevel> {
  protected:
   void SetUp() override {
     options_.master.control.initial_feature_level = GetParam();
@@ -44,7 +45,7 @@ class OlderLevelTest : public ControlTest, public ::testing::WithParamInterface<
   }
 };
 
-TEST_P(OlderLevelTest, RemovalRequiresTheExpectedFile) {
+TEST_P(ConditionalMutationTest, RemovalRequiresTheExpectedFile) {
   const FileId old_id = PutEmptyFile("/file");
   const FileId new_id = PutEmptyFile("/file");
   for (const FileId file_id : {FileId{0}, old_id}) {
@@ -59,7 +60,7 @@ TEST_P(OlderLevelTest, RemovalRequiresTheExpectedFile) {
   EXPECT_THAT(ListNames("/"), ElementsAre("data"));
 }
 
-TEST_P(OlderLevelTest, PublicationRequiresAPathThatHasStayedAbsent) {
+TEST_P(ConditionalMutationTest, PublicationRequiresAPathThatHasStayedAbsent) {
   const auto look_up_target = [&] {
     const absl::Status error = client_.RunTask(client_.core->GetFileInfo("/file")).status();
     return PublishOptions{.path = "/file",
@@ -83,8 +84,7 @@ TEST_P(OlderLevelTest, PublicationRequiresAPathThatHasStayedAbsent) {
   EXPECT_OK(client_.RunTask(client_.core->WriteFile(later_target, {})));
 }
 
-// The log checks the version of a directory from level 3 on.
-class DirectoryVersionTest : public OlderLevelTest {
+class DirectoryVersionTest : public ConditionalMutationTest {
  protected:
   std::optional<uint64_t> FetchVersion() {
     const absl::Status error =
@@ -145,7 +145,7 @@ TEST_P(DirectoryVersionTest, RemovalKeepsADirectoryWhoseUpdateIsPending) {
 INSTANTIATE_TEST_SUITE_P(Levels, DirectoryVersionTest,
                          ::testing::Values(kFeatureLevel3, kFeatureLevel4));
 
-TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
+TEST_P(ConditionalMutationTest, RemovalKeepsAFileWhoseProposalIsPending) {
   const ClientNode writer = cluster_->StartClient("writer");
   ASSERT_OK(writer.RunTask(writer.core->CreateDirectory("/session", {})));
   Runtime& runtime = writer.process->GetRuntime();
@@ -171,7 +171,7 @@ TEST_P(OlderLevelTest, RemovalKeepsAFileWhoseProposalIsPending) {
   }
 }
 
-TEST_P(OlderLevelTest, DeposedLeaderDoesNotReportAFileAsAbsent) {
+TEST_P(ConditionalMutationTest, DeposedLeaderDoesNotReportAFileAsAbsent) {
   // The session and the connection make the client ask the present leader first.
   PutEmptyFile("/first");
   ServerNode& old_leader = *cluster_->FindLeader();
@@ -188,7 +188,7 @@ TEST_P(OlderLevelTest, DeposedLeaderDoesNotReportAFileAsAbsent) {
   EXPECT_THAT(ListNames("/"), ElementsAre("data", "first"));
 }
 
-TEST_P(OlderLevelTest, EmptiedParentsAreUnlistedAtOnceAndRemovedByTheLeader) {
+TEST_P(ConditionalMutationTest, EmptiedParentsAreRemovedWithTheirLastEntry) {
   const std::vector<std::string> paths = {"/bucket/a/b/c/key", "/bucket/a/d/key",
                                           "/bucket/kept/e/key", "/bucket/refilled/key"};
   for (const std::string& path : paths) PutEmptyFile(path);
@@ -198,7 +198,8 @@ TEST_P(OlderLevelTest, EmptiedParentsAreUnlistedAtOnceAndRemovedByTheLeader) {
 
   for (const std::string& path : paths) ASSERT_OK(Remove(path, {.removes_empty_parents = true}));
   ASSERT_OK(Remove("/bucket/plain/key", {}));
-  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/bucket/refilled/new", {})));
+  ASSERT_OK(client_.RunTask(
+      client_.core->CreateDirectory("/bucket/refilled/new", {.create_parents = true})));
 
   const auto expected_keys = ElementsAre("kept", "plain", "refilled/new");
   EXPECT_THAT(ListKeys("/bucket"), expected_keys);
@@ -213,41 +214,8 @@ TEST_P(OlderLevelTest, EmptiedParentsAreUnlistedAtOnceAndRemovedByTheLeader) {
   EXPECT_THAT(ListNames("/bucket/kept"), IsEmpty());
 }
 
-using ExhaustedBudgetTest = ControlTest;
-
-TEST_F(ExhaustedBudgetTest, RefusalOfABatchDoesNotDenyItsFencedPublicationAtLevel1) {
-  options_.master.control.initial_feature_level = kFeatureLevel1;
-  options_.master.metadata_budget_bytes = kMiB;
-  StartCluster(1);
-  ClientCore& core = *client_.core;
-  Runtime& runtime = client_.process->GetRuntime();
-  std::string suffix;
-  for (int depth = 0; depth < 100; ++depth) suffix += "/d";
-  // The last publication exhausts the budget, which refuses the rest of its batch.
-  for (int index = 0;; ++index) {
-    const PublishOptions target{.path = StrFormat("/%d%s", index, suffix), .create_parents = true};
-    ASSERT_OK_AND_ASSIGN(const FileInfo file,
-                         client_.RunTask(core.CreateStagingFile({target, "key"})));
-    const PublishOptions other_target{.path = StrFormat("/other%d", index)};
-    ASSERT_OK_AND_ASSIGN(const FileInfo other_file,
-                         client_.RunTask(core.CreateStagingFile({other_target, "other"})));
-    const auto publication = StartTask(runtime, core.PublishStagingFile(file.file_id, 0, target));
-    StartTask(runtime, core.PublishStagingFile(other_file.file_id, 0, other_target));
-    const absl::Status status = client_.RunTask(publication.TakeValue())->status();
-    if (status.ok()) continue;
-    ASSERT_OK(client_.RunTask(core.GetFileInfo(target.path)));
-    EXPECT_EQ(GetReason(status), ErrorReason::kOutcomeUnknown) << status;
-    break;
-  }
-
-  // A purge shares no batch, so the refusal of a concurrent mutation does not concern it.
-  const auto creation = StartTask(runtime, core.CreateDirectory("/refused", {}));
-  EXPECT_OK(client_.RunTask(core.Remove("/other0", {.purge = true})));
-  EXPECT_EQ(GetReason(client_.RunTask(creation.TakeValue())->status()),
-            ErrorReason::kQuotaExceeded);
-}
-
-INSTANTIATE_TEST_SUITE_P(Levels, OlderLevelTest, ::testing::Values(kFeatureLevel1, kFeatureLevel2));
+INSTANTIATE_TEST_SUITE_P(Levels, ConditionalMutationTest,
+                         ::testing::Values(kFeatureLevel3, kFeatureLevel4));
 
 }  // namespace
 }  // namespace rackfs
