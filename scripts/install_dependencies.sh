@@ -28,7 +28,7 @@ for group; do
         libclang-rt-22-dev libcurl4-openssl-dev librados-dev shellcheck spin) ;;
     main-job)
       packages+=(ceph-common ceph-mgr ceph-mon ceph-osd librados-dev
-        e2fsprogs iproute2 nftables procps python3-nftables time xfsprogs) ;;
+        curl e2fsprogs iproute2 nftables procps python3-boto3 python3-nftables time xfsprogs) ;;
     *)
       echo "unknown package group '$group'" >&2
       exit 2 ;;

@@ -7,8 +7,9 @@ import random
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from local_cluster import KIB, MIB
 from operations import Operation, Report, summarize_operations
@@ -37,8 +38,9 @@ class TeamCommands:
     def __init__(self, system: RackfsSystem, source: SourceFile, host: Host, team: int) -> None:
         self.source = source
         self.team = team
+        self.config_path = system.list_client_configs(host)[team]
         self.program = [*system.get_client_prefix(host), system.cluster.binary,
-                        f"--config={system.list_client_configs(host)[team]}"]
+                        f"--config={self.config_path}"]
 
     def get_path(self, name: str) -> str:
         return f"/team{self.team}/{name}"
@@ -66,32 +68,21 @@ class TeamCommands:
         return operation
 
     def cat_file(self, name: str) -> Operation:
+        return self.verify_output([*self.program, "cat", self.get_path(name)])
+
+    def verify_output(self, command: Sequence[str | Path]) -> Operation:
+        """Runs `command`, which must write the content of `source` to standard output."""
         content = self.source.content
         start_time = time.time()
         offset = 0
-        with subprocess.Popen([*self.program, "cat", self.get_path(name)], stdout=subprocess.PIPE,
-                              pipesize=MIB) as process:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, pipesize=MIB) as process:
             assert process.stdout is not None
             while block := process.stdout.read(64 * KIB):
                 assert block == content[offset:offset + len(block)], (
-                    f"wrong data: {name=} {offset=}")
+                    f"wrong data: {command=} {offset=}")
                 offset += len(block)
-        assert process.returncode != 0 or offset == len(content), f"short read: {name=}"
+        assert process.returncode != 0 or offset == len(content), f"short read: {command=}"
         return self.end_operation("cat", start_time, process.returncode)
-
-
-def measure_commands(system: RackfsSystem, file_bytes: int, host: Host) -> Iterator[Report]:
-    """Runs one command at a time, and yields its rate and peak memory."""
-    commands = TeamCommands(system, SourceFile(system, file_bytes), host, team=0)
-    memory_path = system.network.directory / "peak_memory_kib"
-    commands.program[:0] = ["/usr/bin/time", "--quiet", "--format=%M", f"--output={memory_path}"]
-    for phase, run_command, name in [
-            ("put from a file", commands.put_file, "file"),
-            ("put from a pipe", commands.put_pipe, "pipe"),
-            ("get", commands.get_file, "file"), ("cat", commands.cat_file, "file"),
-            ("cat of the piped file", commands.cat_file, "pipe")]:
-        yield {"phase": phase, **summarize_operations([run_command(name)]),
-               "peak_memory_mib": int(memory_path.read_text()) * KIB // MIB}
 
 
 class CommandLoad:

@@ -1,7 +1,8 @@
 // The load of one client machine. It prints one line for each operation:
 //   KIND TEAM START_UNIX_SECONDS LATENCY_SECONDS BYTES
-// BYTES is zero for a failed operation. Wrong data aborts the process. When standard input ends, a
-// line of the kind "progress" gives the bytes that each team has transferred so far.
+// BYTES is zero for a failed operation, whose KIND is "refused" if it may be repeated. Wrong data
+// aborts the process. When standard input ends, a line of the kind "progress" gives the bytes that
+// each team has transferred so far.
 
 #include <atomic>
 #include <chrono>
@@ -25,7 +26,9 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 // Further arrivals wait for a worker, and the wait counts as latency.
-constexpr size_t kRequestWorkerCount = 192;
+constexpr size_t kMinRequestWorkerCount = 192;
+// There are also enough workers for every request to take this long.
+constexpr double kWorkerLatencySeconds = 3;
 constexpr double kStopPollSeconds = 0.1;
 
 struct Options {
@@ -42,6 +45,12 @@ struct Options {
 
   double GetArrivalsPerSecond() const {
     return std::max(1.0, bytes_per_second) / std::lerp(append_bytes, kRecordBytes, read_fraction);
+  }
+
+  size_t GetRequestWorkerCount() const {
+    if (bytes_per_second == 0) return 0;
+    return std::max(kMinRequestWorkerCount,
+                    static_cast<size_t>(kWorkerLatencySeconds * GetArrivalsPerSecond()));
   }
 };
 
@@ -210,8 +219,13 @@ class Load {
 
   static void PrintResult(const char* kind, const File& file, double start_time,
                           uint64_t byte_count, const absl::Status& status) {
-    if (!status.ok()) std::cerr << file.path + ": " + status.ToString() + "\n";
-    PrintLine(kind, file.team, start_time, status.ok() ? byte_count : 0);
+    // An overload causes thousands of equal refusals.
+    static std::atomic<bool> has_printed_refusal = false;
+    const bool is_refusal = !status.ok() && IsRefusal(status);
+    if (is_refusal ? !has_printed_refusal.exchange(true) : !status.ok()) {
+      std::cerr << file.path + ": " + status.ToString() + "\n";
+    }
+    PrintLine(is_refusal ? "refused" : kind, file.team, start_time, status.ok() ? byte_count : 0);
   }
 
   static void PrintLine(const char* kind, size_t team, double start_time, uint64_t byte_count) {
@@ -263,8 +277,7 @@ int RunLoad(int argument_count, char** arguments) {
              [&](size_t index) { load.CreateFile(created_indexes[index]); });
   RunThreads(read_indexes.size(), [&](size_t index) { load.ReadFile(read_indexes[index]); });
   RunThreads(transfer_count, [&](size_t /*index*/) { load.RunTransfers(); });
-  RunThreads(options.bytes_per_second > 0 ? kRequestWorkerCount : 0,
-             [&](size_t /*index*/) { load.RunRequests(); });
+  RunThreads(options.GetRequestWorkerCount(), [&](size_t /*index*/) { load.RunRequests(); });
   RunThreads(verifies_appends ? options.config_paths.size() : 0,
              [&](size_t team) { load.VerifyAppends(team); });
   return 0;

@@ -11,7 +11,8 @@ from topology import REPAIR_SHARE
 MAX_P99_MS = 1000
 MAX_WAIT_MS = 2000
 MAX_SMALL_APPEND_P99_MS = 500
-MAX_CLIENT_MEMORY_MIB = 512
+# The largest default memory limit of a client, and 128 MiB for the program.
+MAX_CLIENT_MEMORY_MIB = 1024 + 128
 # The rate of the slowest busy team, relative to an equal share.
 MIN_TEAM_SHARE = 0.5
 
@@ -50,6 +51,15 @@ def summarize_latencies(operations: list[Operation]) -> dict[str, list[int]]:
     return {kind: compute_percentiles(group) for kind, group in groups.items()}
 
 
+def summarize_refusals(operations: list[Operation]) -> Report:
+    """Returns the count of refusals and the latency of the other operations, if there are both."""
+    admitted = [operation for operation in operations if operation.kind != "refused"]
+    if len(admitted) in (0, len(operations)):
+        return {}
+    return {"refused_count": len(operations) - len(admitted),
+            "admitted_p50_p99_max_ms": compute_percentiles(admitted)}
+
+
 def summarize_operations(operations: list[Operation]) -> Report:
     operations = [operation for operation in operations if operation.kind != "progress"]
     byte_count = sum(operation.byte_count for operation in operations)
@@ -58,7 +68,7 @@ def summarize_operations(operations: list[Operation]) -> Report:
     return {"goodput_mb_per_second": round(byte_count / seconds / 1e6),
             "seconds": round(seconds, 1), "operation_count": len(operations),
             "failed_count": sum(operation.byte_count == 0 for operation in operations),
-            "p50_p99_max_ms": summarize_latencies(operations),
+            "p50_p99_max_ms": summarize_latencies(operations), **summarize_refusals(operations),
             "team_p99_ms": [
                 compute_percentiles(item for item in operations if item.team == team)[1]
                 for team in sorted({operation.team for operation in operations})]}

@@ -57,4 +57,6 @@ absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& config_path)
   return std::make_unique<RackfsStore>(*std::move(client));
 }
 
+bool IsRefusal(const absl::Status& status) { return IsRetryable(status); }
+
 }  // namespace rackfs::main_job

@@ -115,4 +115,6 @@ absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& config_path)
   return std::make_unique<RadosStore>(pool);
 }
 
+bool IsRefusal(const absl::Status& /*status*/) { return false; }
+
 }  // namespace rackfs::main_job

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Runs the main job on emulated spinning disks and shaped links, for builds of rackfs and for Ceph
 alternately. Each run stores the files on a new cluster and then executes the selected phases.
-It prints one line of JSON for each phase. Needs root and install.sh; see docs/performance.md."""
+It prints one line of JSON for each phase, and at the end a table of the main figures.
+Needs root and install.sh; see docs/performance.md."""
 
 import argparse
 import contextlib
@@ -19,17 +20,20 @@ sys.path[:0] = [str(Path(__file__).resolve().parents[2] / directory)
                 for directory in ("bench", "tests/cluster", "tests/testbed")]
 from ceph_system import CephSystem, raise_aio_limit  # noqa: E402
 from client_load import ClientLoad  # noqa: E402
-from command_load import CommandLoad, measure_commands  # noqa: E402
+from command_load import CommandLoad  # noqa: E402
 from delay_line import delay_clients  # noqa: E402
-from hardware import EmulatedDisks, Hardware  # noqa: E402
+from hardware import REQUEST_BYTES, EmulatedDisks, Hardware  # noqa: E402
+from interfaces import INTERFACES, InterfaceTransfers  # noqa: E402
 from load_search import search_highest_rate  # noqa: E402
 from local_cluster import KIB, MIB  # noqa: E402
 from operations import Report, list_violations, summarize_latencies, summarize_shares  # noqa: E402
 from rackfs_system import RackfsSystem  # noqa: E402
+from scenarios import SCENARIOS  # noqa: E402
 from shaped_cluster import MEMORY_DIRECTORY  # noqa: E402
 from shaped_network import ShapedNetwork  # noqa: E402
 from storage_system import (DEAD_TIMEOUT_SECONDS, FILES_PER_TEAM, MAX_REPAIR_SECONDS,  # noqa: E402
                             TEAM_COUNT, WARM_UP_SECONDS, StorageSystem)
+from summary import format_summary_line  # noqa: E402
 from topology import APPEND_FRACTION, MASTER_COUNT, MEGABIT, Topology  # noqa: E402
 from traffic_meter import TrafficMeter  # noqa: E402
 
@@ -40,7 +44,6 @@ CLIENT_LINK_FACTOR = 10
 # On nearly empty disks, a shorter period would saturate the few that hold data.
 MIN_SCRUB_PERIOD_SECONDS = 60
 SMALL_APPEND_BYTES = 64 * KIB
-HOT_FILE_BYTES = 256 * MIB
 # The number of a rack is one byte of its hosts' addresses.
 MAX_RACK_COUNT = 250
 # A load with any of these violations is not sustained. Ceph does not promise the second group.
@@ -48,9 +51,13 @@ CLIENT_VIOLATIONS = {"failed operations", "p99"}
 BACKGROUND_VIOLATIONS = {"repair cap", "repair bound", "scrub deadline"}
 
 
+def needs_rack_loss(arguments: argparse.Namespace) -> bool:
+    return any((arguments.degraded, arguments.degraded_commands, arguments.degraded_one_file))
+
+
 def needs_team_files(arguments: argparse.Namespace) -> bool:
-    return any((arguments.transfers, arguments.fault_free, arguments.degraded,
-                arguments.degraded_commands, not (arguments.one_file or arguments.hot_readers)))
+    return any((arguments.transfers, arguments.fault_free, needs_rack_loss(arguments),
+                not (arguments.one_file or arguments.hot_readers)))
 
 
 def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) -> float:
@@ -58,16 +65,17 @@ def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) 
 
     The scrub rate is proportional to them, and on a full disk they would hardly grow."""
     rack_count = hardware.topology.rack_count
-    file_bytes: int = arguments.file_mib * MIB * (FILE_COUNT * needs_team_files(arguments)
-                                                  + 3 * arguments.one_file)
-    file_bytes += HOT_FILE_BYTES * bool(arguments.hot_readers)
+    file_bytes: int = MIB * (arguments.file_mib * FILE_COUNT * needs_team_files(arguments)
+                             + arguments.one_file_mib * arguments.one_file
+                             * len(arguments.interfaces)
+                             + arguments.hot_file_mib * bool(arguments.hot_readers))
     degraded_seconds = arguments.step_seconds
     if len(arguments.degraded) == 1:
         degraded_seconds = hardware.compute_copy_bound_seconds(3 * file_bytes // rack_count)
     appended_bytes: float = APPEND_FRACTION * 1e6 * (
         sum(arguments.fault_free) * arguments.step_seconds
         + sum(arguments.degraded) * degraded_seconds)
-    repair_growth = bool(arguments.degraded or arguments.degraded_commands) / (rack_count - 1)
+    repair_growth = needs_rack_loss(arguments) / (rack_count - 1)
     return (3 * (file_bytes + appended_bytes / 2) * (1 + repair_growth / 2)
             / (rack_count * hardware.get_disks_per_rack()))
 
@@ -111,18 +119,19 @@ class Trial:
 
     def run_phases(self) -> Iterator[Report]:
         if self.arguments.one_file:
-            yield from self.transfer_one_file()
+            yield from self.transfer_one_file("large")
         if reader_count := self.arguments.hot_readers:
-            self.load_one_file("hot", HOT_FILE_BYTES, 1, "--create=0")
+            hot_file_bytes = self.arguments.hot_file_mib * MIB
+            self.load_one_file("hot", hot_file_bytes, 1, "--create=0")
             yield {"phase": f"{reader_count} readers of one file", **self.load_one_file(
-                "hot", HOT_FILE_BYTES, reader_count, "--transfers=1")}
+                "hot", hot_file_bytes, reader_count, "--transfers=1")}
         if needs_team_files(self.arguments):
             yield {"phase": "store", **self.create_files()}
         for specification in self.arguments.transfers:
             yield {"phase": f"transfers {specification}", **self.run_transfers(specification)}
         for rate in self.arguments.fault_free:
             yield {"phase": "fault-free", **self.run_step(rate, is_degraded=False)}
-        if self.arguments.degraded or self.arguments.degraded_commands:
+        if needs_rack_loss(self.arguments):
             yield from self.lose_rack(self.arguments.degraded)
 
     def load_one_file(self, name: str, file_bytes: int, process_count: int, action: str) -> Report:
@@ -131,11 +140,19 @@ class Trial:
             (self.hosts[-1 - index % len(self.hosts)], options) for index in range(process_count)],
             is_one_file=True).stop_load()
 
-    def transfer_one_file(self) -> Iterator[Report]:
-        for phase, action in (("one writer", "--create=0"), ("one reader", "--transfers=1")):
-            yield {"phase": phase, **self.load_one_file("large", self.file_bytes, 1, action)}
-        if isinstance(self.system, RackfsSystem):
-            yield from measure_commands(self.system, self.file_bytes, self.hosts[-1])
+    def transfer_one_file(self, name: str) -> Iterator[Report]:
+        """Ceph has only the library."""
+        file_bytes = self.arguments.one_file_mib * MIB
+        interfaces = [interface for interface in self.arguments.interfaces
+                      if interface != "library"]
+        if "library" in self.arguments.interfaces:
+            for phase, action in (("one writer", "--create=0"), ("one reader", "--transfers=1")):
+                yield {"phase": phase, **self.load_one_file(name, file_bytes, 1, action)}
+        if interfaces and isinstance(self.system, RackfsSystem):
+            transfers = InterfaceTransfers(self.system, self.hosts[-1], name, file_bytes,
+                                           self.arguments.s3_parts)
+            for interface in interfaces:
+                yield from INTERFACES[interface](transfers)
 
     def create_files(self) -> Report:
         report = ClientLoad(self.system, self.file_bytes, [
@@ -180,12 +197,16 @@ class Trial:
             load = CommandLoad(self.system, self.file_bytes, self.hosts, worker_count)
             yield {"phase": "degraded commands", **self.sustain_load_until_repaired(rack, load)}
             return
-        if len(rates) == 1:
+        if len(rates) == 1 and not self.arguments.degraded_one_file:
             yield {"phase": "degraded", **self.describe_rate(rates[0], is_degraded=True),
                    **self.sustain_load_until_repaired(rack, self.start_requests(rates[0]))}
             return
         self.system.cut_rack_power(rack)
         time.sleep(DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS)
+        if self.arguments.degraded_one_file:
+            for report in self.transfer_one_file("degraded"):
+                yield report | {"phase": f"degraded {report['phase']}",
+                                "has_repair_ended": self.system.is_repaired(rack)}
         for rate in rates:
             yield {"phase": "degraded step", **self.run_step(rate, is_degraded=True),
                    "has_repair_ended": self.system.is_repaired(rack)}
@@ -220,20 +241,27 @@ def parse_arguments() -> argparse.Namespace:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("systems", nargs="+", metavar="SYSTEM", help="'ceph', or a built checkout of rackfs")
+    add("--scenario", choices=SCENARIOS, help="set the defaults of the options; see scenarios.py")
     add("--transfers", nargs="+", default=[], metavar="COUNT:READ_PERCENT",
         help="phases of concurrent whole-file reads and writes")
     add("--small-appends", type=float, default=0, metavar="PER_SECOND",
         help="appends of 64 KiB beside each phase of --transfers")
-    add("--one-file", action="store_true",
-        help="one client writes and reads one file, with the library and with each command")
+    add("--one-file", action=argparse.BooleanOptionalAction, default=False,
+        help="one client writes and reads one file through each of --interfaces")
+    add("--interfaces", nargs="+", choices=["library", *INTERFACES],
+        default=["library", *INTERFACES], help="of --one-file and --degraded-one-file")
+    add("--s3-parts", nargs="+", default=["16:64"], metavar="COUNT:MIB",
+        help="concurrency and part size of each multipart upload")
     add("--hot-readers", type=int, default=0, metavar="COUNT",
-        help="this many processes read the same 256 MiB")
+        help="this many processes read the same file")
     add("--fault-free", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
         help="phases of reads and appends at these offered loads")
     add("--degraded", nargs="+", default=[], type=int, metavar="MB_PER_SECOND",
         help="lose a rack; one load lasts until it is repaired, and several run as steps")
     add("--degraded-commands", type=int, default=0, metavar="COUNT",
         help="lose a rack under this many concurrent `put` and `cat` commands")
+    add("--degraded-one-file", action="store_true",
+        help="lose a rack, and run the transfers of --one-file during its repair")
     add("--search", choices=["fault-free", "degraded"],
         help="find the highest sustained load of this phase, with a new cluster for each load")
     add("--search-range", nargs=3, type=int, default=[200, 820, 20],
@@ -243,6 +271,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--runs", type=int, default=1, help="runs of each system")
     add("--seed", type=int, default=1, help="seed of the first run")
     add("--file-mib", type=int, default=1152, help="size of each file, a multiple of 4")
+    add("--one-file-mib", type=int, default=3000, help="likewise for the transfers of one file")
+    add("--hot-file-mib", type=int, default=256, help="likewise for --hot-readers")
     add("--topology", choices=UPLINK_FACTORS, default="A", help="B has oversubscribed uplinks")
     add("--racks", type=int, default=5, help="the first five also have a master and clients")
     add("--servers-per-rack", type=int, default=3, help="in each rack")
@@ -255,7 +285,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--file-system", choices=["ext4", "xfs"], default="ext4", help="of the disks of rackfs")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="setting of rackfs")
     add("--ceph-set", action="append", default=[], metavar="KEY=VALUE", help="setting of Ceph")
+    parser.set_defaults(**SCENARIOS.get(parser.parse_args().scenario, {}))
     arguments = parser.parse_args()
+    for name in ("file_mib", "one_file_mib", "hot_file_mib"):
+        if (size := getattr(arguments, name)) <= 0 or size * MIB % REQUEST_BYTES:
+            parser.error(f"--{name.replace('_', '-')}: expected a multiple of 4, got {size}")
     if "ceph" in arguments.systems and (arguments.leader_rack or arguments.degraded_commands):
         parser.error("--leader-rack and --degraded-commands do not support ceph")
     if not MASTER_COUNT <= arguments.racks <= MAX_RACK_COUNT:
@@ -263,20 +297,21 @@ def parse_arguments() -> argparse.Namespace:
     min_rate, max_rate, step = arguments.search_range
     if not 0 < min_rate <= max_rate or step <= 0:
         parser.error("--search-range: expected 0 < MIN <= MAX and STEP > 0")
-    if arguments.search and any((arguments.fault_free, arguments.degraded,
-                                 arguments.degraded_commands)):
-        parser.error("--search excludes --fault-free, --degraded and --degraded-commands")
+    if arguments.search and (arguments.fault_free or needs_rack_loss(arguments)):
+        parser.error("--search excludes --fault-free and the --degraded options")
     return arguments
 
 
-def run_trial(name: str, seed: int, arguments: argparse.Namespace) -> list[str]:
-    """Prints the report of each phase, and returns the violations of the last one."""
+def run_trial(name: str, seed: int, arguments: argparse.Namespace) -> list[Report]:
+    """Prints and returns the report of each phase."""
     random.seed(seed)
+    reports = []
     with run_system(name, arguments) as system:
         for report in Trial(system, arguments).run_phases():
             violations = list_violations(report, system.is_scrub_overdue())
-            print(json.dumps({"system": name, **report, "violations": violations}), flush=True)
-    return violations
+            reports.append({"system": name, **report, "violations": violations})
+            print(json.dumps(reports[-1]), flush=True)
+    return reports
 
 
 def run_search(name: str, seed: int, arguments: argparse.Namespace) -> None:
@@ -284,7 +319,8 @@ def run_search(name: str, seed: int, arguments: argparse.Namespace) -> None:
 
     def is_sustained(rate: int) -> bool:
         options = vars(arguments) | {arguments.search.replace("-", "_"): [rate]}
-        return checked_violations.isdisjoint(run_trial(name, seed, argparse.Namespace(**options)))
+        return checked_violations.isdisjoint(
+            run_trial(name, seed, argparse.Namespace(**options))[-1]["violations"])
 
     min_rate, max_rate, step = arguments.search_range
     result = search_highest_rate(range(min_rate, max_rate + 1, step), is_sustained)
@@ -296,12 +332,16 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     # All nodes share the cores of this machine.
     os.environ["RACKFS_DISABLE_POLLING"] = "1"
+    reports = []
     for seed in range(arguments.seed, arguments.seed + arguments.runs):
         for name in arguments.systems:
             if arguments.search:
                 run_search(name, seed, arguments)
             else:
-                run_trial(name, seed, arguments)
+                reports += run_trial(name, seed, arguments)
+    for report in reports:
+        prefix = f"{report['system']} " if len(arguments.systems) > 1 else ""
+        print(prefix + format_summary_line(report))
 
 
 if __name__ == "__main__":

@@ -37,7 +37,9 @@ class Store {
                                  const DataSink& sink) = 0;
 };
 
-// Defined by rackfs_store.cc or rados_store.cc.
+// These functions are defined by rackfs_store.cc or rados_store.cc.
 absl::StatusOr<std::unique_ptr<Store>> OpenStore(const std::string& config_path);
+// Returns whether the operation that failed with `status` had no effect and may be repeated.
+bool IsRefusal(const absl::Status& status);
 
 }  // namespace rackfs::main_job
