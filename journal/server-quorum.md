@@ -69,3 +69,12 @@ Simulated time until a `mkdir` succeeds, with five masters and five racks of two
 If no quorum of the old state's servers has stored a stamp of the lost changes, the reachable disks can equal those of a healthy earlier cluster. Closing that gap would need chunkservers to sync every commit,
 which makes them masters. A dead server that registers again votes even while the masters are unconfirmed, which changes the list that quorums are drawn from. Otherwise a cluster whose
 servers had all been declared dead could not restart unattended.
+
+## Found by a model that tested it on real processes
+
+1. **A confirmation never lapsed.** A paused master resumed beside two or three old disks, confirmed them as a running peer, and the group acknowledged changes without a `mkdir` that a quorum had
+   stored four seconds earlier. A kill instead of the pause was safe. "Has not restarted" was the wrong condition: the master must not have missed anything. Counting confirmed peers
+   (two of four) was considered, but the paused master can lead, so its own confirmation has to end. It now ends after two seconds without a majority of the masters, and heartbeats from before
+   that count toward no quorum. With three old disks and all chunkservers running, 3 of 10 runs acknowledged a change before, and none of 10 after.
+2. **Deleting the periodic stamp request removed the protection during an upgrade**, because chunkservers of 0.3.0 ignore the stamp in a heartbeat reply. They also counted as having stored an epoch
+   without evidence. Below level 4 the leader again sends such servers a request, and counts only the epoch that they report.

@@ -66,6 +66,31 @@ class HistoryConfirmationTest : public RestoreTest {
   std::vector<SimulatedDisk::Image> images_;
 };
 
+TEST_F(HistoryConfirmationTest, MasterThatWasCutOffDoesNotConfirmOldDisks) {
+  StartCluster(1);
+  GetWorld().RunFor(5s);
+  SaveMasterDisks();
+  const Nodes masters = SelectNodes("master");
+  CutPower(SelectRack(0));
+  masters[0]->process->Pause();
+  GetWorld().GetNetwork().IsolateHost(masters[0]->GetName());
+  ASSERT_OK(CreateDirectory("/acknowledged"));
+  GetWorld().RunFor(3s);
+  CutPower(SelectServersOutsideRack(0));
+  for (size_t index = 1; index < masters.size(); ++index) {
+    CutPower({masters[index]});
+    masters[index]->disks.front()->RestoreImage(images_[index]);
+  }
+
+  GetWorld().GetNetwork().HealPartitions();
+  masters[0]->process->Resume();
+  StartNodes(SelectRack(0));
+  StartNodes(Nodes(masters.begin() + 1, masters.end()));
+  GetWorld().RunFor(10s);
+
+  ExpectMastersAreUnconfirmed();
+}
+
 TEST_F(HistoryConfirmationTest, AnyOneRackRevealsTheRollbackOfARename) {
   StartCluster(1);
   GetWorld().RunFor(1min);

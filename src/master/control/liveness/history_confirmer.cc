@@ -9,6 +9,7 @@
 #include "master/restore/server_quorum.h"
 #include "metadata/cluster/redundancy_policy.h"
 #include "paxos/protocol.h"
+#include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 namespace {
@@ -21,8 +22,27 @@ constexpr Duration kAcceptanceTimeout = 1s;
 // Covers the reply to a heartbeat in the largest cluster, the sync and the next heartbeat.
 constexpr Duration kStampTimeout = 5s;
 
+constexpr Duration kStampRequestInterval = 200ms;
+
+// The request is the cheapest one that carries a stamp. The next round repeats a failed one.
+Task<> SendStampRequest(LeaderContext& context, Address address, DiskId disk_id) {
+  proto::ListReplicasRequest request;
+  *request.mutable_stamp() = context.CreateStamp();
+  request.set_disk_id(disk_id);
+  request.set_limit(1);
+  (co_await context.CallAddress(kListReplicasMethod, std::move(address), std::move(request),
+                                kStampRequestInterval * 5))
+      .IgnoreError();
+}
+
 uint64_t GetStampRestoreEpoch(const proto::Heartbeat& heartbeat) {
   return paxos::GetRestoreEpoch({.round = heartbeat.highest_stamp().ballot_round()});
+}
+
+// A server of release 0.3.0 reports only the stamp that it has accepted, which it stores at once.
+bool HasStoredEpoch(const proto::Heartbeat& heartbeat, const ClusterState& state) {
+  return state.GetEpoch() == (heartbeat.has_stored_stamp() ? heartbeat.stored_stamp().epoch()
+                                                           : heartbeat.highest_stamp().epoch());
 }
 
 // Repeats `check` while it returns Unavailable, for at most `timeout`.
@@ -52,6 +72,35 @@ void HistoryConfirmer::UpdateEvidence(LeaderTerm* term) {
       term->CheckReady().ok() && (AllowsChanges(state) || state == RestoreState::kReported);
   liveness_.GetReceiver().SetStamp(sends_stamp ? std::optional(term->GetContext().CreateStamp())
                                                : std::nullopt);
+  if (sends_stamp && !master_.GetClusterState().HasFeatureLevel(kFeatureLevel4)) {
+    SendStampRequests(*term);
+  }
+}
+
+void HistoryConfirmer::SendStampRequests(LeaderTerm& term) {
+  constexpr size_t kMaxRequestCount = 256;
+  LeaderContext& context = term.GetContext();
+  if (context.GetTime() < next_stamp_request_time_) return;
+  next_stamp_request_time_ = context.GetTime() + kStampRequestInterval;
+  const ServerTable& servers = context.GetServers();
+  const size_t server_count = servers.GetServerCount();
+  // Sends to those with another epoch, and to one more for the log index.
+  size_t request_count = 0;
+  const size_t first_index = stamp_request_round_++;
+  for (size_t offset = 0; offset < server_count && request_count < kMaxRequestCount; ++offset) {
+    const auto index = static_cast<ServerIndex>((first_index + offset) % server_count);
+    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
+    if (heartbeat == nullptr || heartbeat->has_stored_stamp() || heartbeat->disks().empty() ||
+        !IsQuorumVoter(servers.GetServer(index)) ||
+        liveness_.GetLocalSilence(index) >= liveness_.GetSettings().GetSuspectTimeout() ||
+        (request_count > 0 && HasStoredEpoch(*heartbeat, context.GetState())) ||
+        !term.GetRollbackDetector().CheckStamp(*heartbeat)) {
+      continue;
+    }
+    ++request_count;
+    context.Spawn(
+        SendStampRequest(context, servers.GetServer(index).address, heartbeat->disks(0).disk_id()));
+  }
 }
 
 void HistoryConfirmer::EndTerm() {
@@ -70,8 +119,9 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
   }
   evidence.is_superseded = newer_server != nullptr;
 
-  // A confirmed peer has not restarted since its quorum, which keeps the restart of one master from
-  // stopping a cluster that has lost many chunkservers. The live ones still report first.
+  // A confirmed peer has neither restarted nor been isolated since its quorum, which keeps the
+  // restart of one master from stopping a cluster that has lost many chunkservers. The live ones
+  // still report first.
   const bool has_confirmed_peer = liveness_.HasConfirmedPeer();
   evidence.has_quorum_reported =
       evidence.confirmed_history_version == master_.GetHistoryVersion() ||
@@ -85,10 +135,8 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
     for (const Report& report : reports) term->GetRollbackDetector().CheckStamp(*report.heartbeat);
   }
   if (master_.GetRestoreState() != RestoreState::kReported) return;
-  // A server of release 0.3.0 stores the epoch only with the first request that follows.
   const auto has_stored_epoch = [&](const proto::Heartbeat& heartbeat) {
-    return !heartbeat.has_stored_stamp() ||
-           heartbeat.stored_stamp().epoch() == master_.GetClusterState().GetEpoch();
+    return HasStoredEpoch(heartbeat, master_.GetClusterState());
   };
   if (has_confirmed_peer || (term != nullptr && IsQuorum(reports, has_stored_epoch))) {
     evidence.confirmed_history_version = master_.GetHistoryVersion();
@@ -98,19 +146,21 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
 HistoryConfirmer::Reports HistoryConfirmer::ListReports() const {
   const ClusterState& state = master_.GetClusterState();
   Reports reports;
-  const auto add_report = [&](ServerIndex index,
-                              std::shared_ptr<const proto::Heartbeat> heartbeat) {
+  const auto add_report = [&](ServerIndex index, std::shared_ptr<const proto::Heartbeat> heartbeat,
+                              bool is_current) {
     const uint64_t history_id = heartbeat->highest_stamp().history_id();
     if (history_id != 0 && history_id != state.GetHistoryId()) return;
-    reports.push_back({index, std::move(heartbeat)});
+    reports.push_back({index, std::move(heartbeat), is_current});
   };
   for (const auto& heartbeat : liveness_.GetUnregisteredHeartbeats()) {
     if (const auto index = FindKnownServer(state.GetServers(), *heartbeat)) {
-      add_report(*index, heartbeat);
+      add_report(*index, heartbeat, /*is_current=*/true);
     }
   }
   for (ServerIndex index = 0; index < state.GetServers().GetServerCount(); ++index) {
-    if (auto heartbeat = liveness_.GetHeartbeat(index)) add_report(index, std::move(heartbeat));
+    if (auto heartbeat = liveness_.GetHeartbeat(index)) {
+      add_report(index, std::move(heartbeat), liveness_.IsHeardSinceIsolation(index));
+    }
   }
   return reports;
 }
@@ -120,7 +170,7 @@ bool HistoryConfirmer::IsQuorum(const Reports& reports,
   const ServerTable& servers = master_.GetClusterState().GetServers();
   std::vector<bool> members(servers.GetServerCount());
   for (const Report& report : reports) {
-    if (is_member(*report.heartbeat)) members[report.server_index] = true;
+    if (report.is_current && is_member(*report.heartbeat)) members[report.server_index] = true;
   }
   return IsServerQuorum(servers, [&](ServerIndex index) -> bool { return members[index]; });
 }
@@ -143,7 +193,7 @@ const proto::Heartbeat* HistoryConfirmer::FindServerOfNewerGroup(const Reports& 
   const uint64_t restore_epoch = master_.GetLog().GetRestoreEpoch();
   uint64_t min_restore_epoch = restore_epoch + (state.GetRestoreEpoch() == restore_epoch ? 1 : 0);
   const proto::Heartbeat* result = nullptr;
-  for (const auto& [server_index, heartbeat] : reports) {
+  for (const auto& [server_index, heartbeat, is_current] : reports) {
     if (heartbeat->highest_stamp().epoch() > state.GetEpoch() &&
         GetStampRestoreEpoch(*heartbeat) >= min_restore_epoch) {
       min_restore_epoch = GetStampRestoreEpoch(*heartbeat) + 1;
@@ -173,7 +223,7 @@ absl::Status HistoryConfirmer::CheckNotSuperseded(const Reports& reports) const 
 
 absl::Status HistoryConfirmer::CheckNoLaterBackup(const Reports& reports) const {
   const int64_t known_unix_ms = master_.GetClusterState().GetBackupBeforeFreezeUnixMs();
-  for (const auto& [server_index, heartbeat] : reports) {
+  for (const auto& [server_index, heartbeat, is_current] : reports) {
     const int64_t backup_unix_ms = heartbeat->highest_stamp().backup_unix_ms();
     // An earlier acceptance has already decided about the backups of earlier epochs.
     if (backup_unix_ms <= known_unix_ms ||

@@ -20,6 +20,8 @@ constexpr int kRefreshesPerServerCount = 100;
 constexpr int kMaxOneWayRefreshCount = 30;
 constexpr Duration kMinReportedSilence = 500ms;
 constexpr Duration kMaxViewAge = 1s;
+// Together with kMaxViewAge, this is the time that a stamp needs to reach a server quorum.
+constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kMaxUnregisteredAge = 5s;
 constexpr size_t kArrivalsPerSlice = 256;
 
@@ -41,6 +43,7 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       master_name_(std::move(master_name)),
       receiver_(heartbeat_runtime, std::move(keys), master_name_),
       collection_mutex_(runtime, 1),
+      majority_contact_time_(runtime.GetTime()),
       clock_offsets_(ClusterTime() + (runtime.GetUnixTimeMs() - GetMonotonicMs())) {
   rpc_server.RegisterHandler(
       kGetLivenessViewMethod,
@@ -160,6 +163,7 @@ int64_t LivenessMonitor::GetMonotonicMs() const {
 
 Task<> LivenessMonitor::RefreshPeriodically() {
   for (uint64_t refresh_count = 0;; ++refresh_count) {
+    CheckIsolation();
     co_await CollectArrivals();
     const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
     CombineViews(members);
@@ -170,6 +174,15 @@ Task<> LivenessMonitor::RefreshPeriodically() {
     }
     co_await runtime_.Sleep(kRefreshInterval);
   }
+}
+
+// The other masters may have committed changes without this one, and returned with old disks.
+void LivenessMonitor::CheckIsolation() {
+  if (runtime_.GetTime() - majority_contact_time_ <= kIsolationTimeout) return;
+  isolation_listening_time_ = listening_time_ + 1ns;
+  RestoreEvidence& evidence = context_.GetRestoreEvidence();
+  evidence.confirmed_history_version.reset();
+  evidence.has_quorum_reported = false;
 }
 
 Task<> LivenessMonitor::CollectArrivals() {
@@ -323,6 +336,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     fresh_views.push_back(&view->second);
   }
   const size_t majority = members.size() / 2 + 1;
+  if (fresh_views.size() + 1 >= majority) majority_contact_time_ = runtime_.GetTime();
   AdoptPeerSilences(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
   UpdateUnreliableServers(fresh_views, majority);

@@ -110,6 +110,13 @@ class LivenessMonitor {
   // True if a server quorum has confirmed the current history of this master to a running peer.
   bool HasConfirmedPeer() const;
 
+  // True if a heartbeat of the server has arrived since this master was last cut off from a
+  // majority of the masters. An earlier one cannot show what that majority has committed meanwhile.
+  bool IsHeardSinceIsolation(ServerIndex server_index) const {
+    return server_index < arrivals_.size() &&
+           arrivals_[server_index].listening_time >= isolation_listening_time_;
+  }
+
   // True once every live server has had the suspect timeout to reach this master.
   bool HasHeardLiveServers() const { return listening_time_ >= settings_.GetSuspectTimeout(); }
 
@@ -128,6 +135,7 @@ class LivenessMonitor {
   };
 
   Task<> RefreshPeriodically();
+  void CheckIsolation();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
   // Accounts for the interval between the stored arrival of the server and `arrival`.
@@ -155,6 +163,9 @@ class LivenessMonitor {
   Duration listening_time_{};
   // When `listening_time_` was read.
   TimePoint collection_time_;
+  // The last refresh with recent views of a majority, and `listening_time_` at the last isolation.
+  TimePoint majority_contact_time_;
+  Duration isolation_listening_time_{};
   // These three are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
   std::vector<Duration> majority_silences_;
