@@ -103,8 +103,25 @@ void ChunkPool::ReturnChunk(std::shared_ptr<ChunkWriter> chunk) {
       chunks_.size() < kMaxPooledChunkCount) {
     chunks_.push_front(std::move(chunk));
   } else {
+    ReleaseChunksOfSealingServer(*chunk);
     ReleaseChunk(*chunk);
   }
+}
+
+// A restart seals all open chunks of a server, and each would cost its writer an attempt.
+void ChunkPool::ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk) {
+  const absl::Status& error = failed_chunk.GetStatus();
+  if (GetReason(error) != ErrorReason::kChunkSealed) return;
+  const ReplicaLocations& replicas = failed_chunk.GetChunk().replicas();
+  const auto sealing_replica = std::ranges::find(replicas, GetDetail(error, ErrorDetail::kDiskId),
+                                                 &proto::ReplicaLocation::disk_id);
+  if (sealing_replica == replicas.end()) return;
+  std::erase_if(chunks_, [&](const std::shared_ptr<ChunkWriter>& chunk) {
+    const bool is_affected = std::ranges::count(chunk->GetChunk().replicas(), sealing_replica->address(),
+                                                &proto::ReplicaLocation::address) > 0;
+    if (is_affected) ReleaseChunk(*chunk);
+    return is_affected;
+  });
 }
 
 void ChunkPool::StartAllocation(TimePoint deadline) {

@@ -59,6 +59,7 @@ class ChunkPool {
   Task<> AllocateChunks(TimePoint deadline);
   void UpdateBatchSize();
   void ReleaseChunk(ChunkWriter& chunk);
+  void ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk);
   Task<> SendReleases();
 
   ClientContext& context_;
