@@ -23,6 +23,10 @@ struct ClientConfig {
   // One limit for the file data of all reads and writes, except AppendRecord() and WriteAt(), which
   // send theirs in one step. Zero is unlimited.
   uint64_t max_bytes_per_second = 0;
+  // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 16 MiB are
+  // refused at their start while their disks have too many such requests pending. Otherwise they
+  // wait behind those.
+  bool fails_fast_on_overload = true;
 };
 
 // Reads a TOML file with the keys `masters`, `access_key`, `secret_key`, and optionally

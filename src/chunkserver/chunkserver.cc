@@ -5,6 +5,7 @@
 
 #include "chunkserver/disk_loader.h"
 #include "chunkserver/repair/fetch_service.h"
+#include "chunkserver/service/admission_service.h"
 #include "chunkserver/service/client_handlers.h"
 #include "chunkserver/service/heartbeat_sender.h"
 #include "chunkserver/service/leader_handlers.h"
@@ -73,7 +74,7 @@ void PublishStatus(ServerContext& server) {
   server.exchange.PublishStatus({std::move(heartbeat), server.runtime.GetTime()});
 }
 
-void UpdateNetworkLimits(ServerContext& server) {
+void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_service) {
   const MasterView view = server.exchange.GetMasterView();
   const BandwidthSettings& bandwidth = server.options.bandwidth;
   const uint64_t host_share = bandwidth.host_bandwidth / view.host_server_count;
@@ -89,16 +90,17 @@ void UpdateNetworkLimits(ServerContext& server) {
   server.client_traffic_limiter.SetUplinkOversubscribed(rack_share < host_share);
   server.client_traffic_limiter.SetGuaranteedRate(
       view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
+  admission_service.SampleLinkUsage(std::min(host_share, rack_share));
 }
 
-Task<> RunPeriodicWork(ServerContext& server) {
+Task<> RunPeriodicWork(ServerContext& server, AdmissionService& admission_service) {
   StampWriter stamp_writer(server);
   while (true) {
     co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
     stamp_writer.StoreLatestStamp();
     PublishStatus(server);
     server.read_ahead_cache.EvictIdleWindows();
-    UpdateNetworkLimits(server);
+    UpdateNetworkLimits(server, admission_service);
   }
 }
 
@@ -110,12 +112,14 @@ struct Chunkserver::Components {
       : server(runtime, std::move(keys), std::move(options)),
         rpc_server(runtime, server.keys, GetRpcServerOptions(server)),
         fetch_service(server, rpc_server),
+        admission_service(server, rpc_server),
         heartbeat_runtime(second_runtime),
         heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.exchange) {}
 
   ServerContext server;
   RpcServer rpc_server;
   FetchService fetch_service;
+  AdmissionService admission_service;
   Runtime& heartbeat_runtime;
   HeartbeatSender heartbeat_sender;
 };
@@ -137,7 +141,7 @@ Task<absl::Status> Chunkserver::Start() {
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) disk->StartBackgroundTasks();
   PublishStatus(server);
-  server.runtime.Spawn(RunPeriodicWork(server));
+  server.runtime.Spawn(RunPeriodicWork(server, components_->admission_service));
   components_->heartbeat_runtime.Post([components = components_.get()] {
     components->heartbeat_runtime.Spawn(components->heartbeat_sender.SendHeartbeats());
   });

@@ -35,6 +35,8 @@ void SetClientConfigAction(Command& command, std::function<absl::Status(ClientCo
 
 void SetClientAction(Command& command, std::function<absl::Status(Client&)> action) {
   SetClientConfigAction(command, [action = std::move(action)](ClientConfig config) -> absl::Status {
+    // A command is a closed loop, and a refusal would end it halfway.
+    config.fails_fast_on_overload = false;
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
     return action(*client);
   });
@@ -47,6 +49,7 @@ void SetTransferAction(Command& command, std::function<absl::Status(Client&, uin
       command, [&rate, action = std::move(action)](ClientConfig config) -> absl::Status {
         if (rate == 0) return absl::InvalidArgumentError("--bwlimit must be at least 1B/s");
         config.max_bytes_per_second = rate.value_or(0);
+        config.fails_fast_on_overload = false;
         ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
         return action(*client, config.max_bytes_per_second);
       });

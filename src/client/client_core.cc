@@ -7,9 +7,11 @@
 #include "client/proto_conversion.h"
 #include "client/read/file_range_reader.h"
 #include "client/read/file_stream_reader.h"
+#include "client/read/read_request.h"
 #include "client/write/file_stream_writer.h"
 #include "client/write/record_appender.h"
 #include "client/write/small_file_writer.h"
+#include "client/write/write_admission.h"
 #include "client/write/write_pipeline.h"
 
 namespace rackfs {
@@ -31,7 +33,14 @@ absl::Status RequireRegularFile(const FileInfo& file) {
       ErrorReason::kIsDirectory);
 }
 
-Task<absl::StatusOr<FileInfo>> WriteAndClose(std::shared_ptr<StreamWriter> writer, Buffer data) {
+Task<absl::StatusOr<FileInfo>> WriteAndClose(ClientContext& context, std::shared_ptr<StreamWriter> writer, Buffer data) {
+  RequestAdmitter::Ticket operation;
+  RequestAdmitter::Ticket admission;
+  // A longer file is a transfer, which waits its turn.
+  if (!data.empty() && data.size() <= kWriteBurstBytes) {
+    operation = context.write_admitter.StartOperation();
+    CO_ASSIGN_OR_RETURN(admission, co_await AdmitWrite(context, data.size()));
+  }
   CO_RETURN_IF_ERROR(co_await writer->Write(std::move(data)));
   co_return co_await writer->Close({});
 }
@@ -75,12 +84,20 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenReadStream(F
   co_return CreateStreamReader(*context_, std::move(extents), range);
 }
 
+Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenRefusableStream(FileReference file, FileRange range) {
+  const TimePoint start_time = context_->runtime.GetTime();
+  CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, std::move(file), range));
+  co_return co_await StartReadRequest(*context_, std::move(extents), range, start_time);
+}
+
 Task<absl::Status> ClientCore::DisableEarlyRefusals() {
   for (BacklogLimiter* limiter :
        {&context_->read_limiter, &context_->write_limiter, &context_->small_write_limiter,
         &context_->masters.GetQueryLimiter(), &context_->masters.GetMutationLimiter()}) {
     limiter->DisableRefusals();
   }
+  context_->read_admitter.DisableRefusals();
+  context_->write_admitter.DisableRefusals();
   context_->memory.writes.DisableRefusals();
   context_->memory.demand_reads.DisableRefusals();
   co_return absl::OkStatus();
@@ -108,7 +125,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buff
         small_file_writer_->WriteFile(std::move(target), std::move(data), std::move(stop_token)));
   }
   co_return co_await context_->write_limiter.RunOperation(
-      WriteAndClose(CreateFile(std::move(target)), std::move(data)));
+      WriteAndClose(*context_, CreateFile(std::move(target)), std::move(data)));
 }
 
 Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
@@ -123,6 +140,7 @@ Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(Fil
 
 Task<absl::StatusOr<uint64_t>> ClientCore::AppendRecord(FileReference file, Buffer record) {
   CO_RETURN_IF_ERROR(ValidateAtomicWriteSize(record, /*minimum_bytes=*/1));
+  const RequestAdmitter::Ticket operation = context_->write_admitter.StartOperation();
   BacklogLimiter& limiter =
       record.size() <= kBlockBytes ? context_->small_write_limiter : context_->write_limiter;
   co_return co_await limiter.RunOperation(
@@ -140,6 +158,7 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteAt(FileReference file, uint64_t 
   proto::Commit commit;
   *commit.mutable_file() = EncodeFileReference(file);
   commit.mutable_write_at()->set_offset(offset);
+  const RequestAdmitter::Ticket operation = context_->write_admitter.StartOperation();
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_->write_limiter.RunOperation(
                           WriteAtomically(*context_, {std::move(data)}, std::move(commit))));

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/proto_conversion.h"
-#include "client/read/file_stream_reader.h"
+#include "client/read/read_request.h"
 
 namespace rackfs {
 namespace {
@@ -14,13 +14,13 @@ constexpr uint64_t kMaxRangeBytes = 1 * kGiB;
 constexpr uint64_t kLookupBytes = 16 * kMiB;
 
 Task<absl::StatusOr<Buffer>> ReadVersion(ClientContext& context,
-                                         std::shared_ptr<ExtentCache> extents, FileRange range) {
+                                         std::shared_ptr<ExtentCache> extents, FileRange range, TimePoint start_time) {
   const uint64_t length = GetRangeEnd(range, extents->GetFileInfo().size) - range.offset;
   if (length > kMaxRangeBytes) {
     co_return absl::InvalidArgumentError(absl::StrFormat(
         "the range is too long for one buffer: length=%d limit=%d", length, kMaxRangeBytes));
   }
-  const std::shared_ptr<StreamReader> stream = CreateStreamReader(context, extents, range);
+  CO_ASSIGN_OR_RETURN(const auto stream, co_await StartReadRequest(context, extents, range, start_time));
   Buffer output;
   for (uint64_t offset = 0; offset < length;) {
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await stream->ReadNext());
@@ -51,9 +51,10 @@ class FileRangeReader : public RangeReader {
                                                   std::optional<ContentState> state) {
     const FileReference file = extents_->GetReference();
     const FileRange range{offset, length};
+    const TimePoint start_time = context_.runtime.GetTime();
     if (extents_->FindExtent(offset)) {
       const std::shared_ptr<ExtentCache> extents = extents_;
-      const auto data = StartTask(context_.runtime, ReadVersion(context_, extents, range));
+      const auto data = StartTask(context_.runtime, ReadVersion(context_, extents, range, start_time));
       if (!state) {
         proto::QueryRequest request;
         *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
@@ -72,7 +73,7 @@ class FileRangeReader : public RangeReader {
         const std::shared_ptr<ExtentCache> extents,
         co_await ExtentCache::Open(context_, file, {offset, std::max(length, kLookupBytes)}));
     extents_ = extents;
-    absl::StatusOr<Buffer> result = co_await ReadVersion(context_, extents, range);
+    absl::StatusOr<Buffer> result = co_await ReadVersion(context_, extents, range, start_time);
     if (GetReason(result.status()) != ErrorReason::kFileChanged) co_return result;
     co_return co_await ReadFileRange(context_, file, range);
   }
@@ -86,10 +87,11 @@ class FileRangeReader : public RangeReader {
 
 Task<absl::StatusOr<Buffer>> ReadFileRange(ClientContext& context, FileReference file,
                                            FileRange range) {
+  const TimePoint start_time = context.runtime.GetTime();
   const TimePoint deadline = context.GetDeadline();
   while (true) {
     CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(context, file, range));
-    absl::StatusOr<Buffer> result = co_await ReadVersion(context, std::move(extents), range);
+    absl::StatusOr<Buffer> result = co_await ReadVersion(context, std::move(extents), range, start_time);
     if (GetReason(result.status()) != ErrorReason::kFileChanged ||
         context.runtime.GetTime() >= deadline) {
       co_return result;

@@ -24,7 +24,7 @@ constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
 class FileStreamReader : public StreamReader {
  public:
-  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range)
+  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range, RequestAdmitter::Ticket ticket)
       : context_(context),
         extents_(std::move(extents)),
         start_time_(context.runtime.GetTime()),
@@ -33,9 +33,11 @@ class FileStreamReader : public StreamReader {
         replicas_(std::make_shared<ExtentReader>(context, extents_, end_offset_)),
         call_order_(context.runtime, 1),
         read_offset_(range.offset),
-        fetch_offset_(range.offset) {
+        fetch_offset_(range.offset),
+        ticket_(std::move(ticket)) {
     ++context_.memory.read_stream_count;
     ReadAhead();
+    ticket_.reset();
   }
 
   ~FileStreamReader() override {
@@ -138,7 +140,7 @@ class FileStreamReader : public StreamReader {
   void StartPiece(ExtentPointer extent, uint64_t length, Semaphore::Permit permit) {
     auto memory = std::make_shared<Semaphore::Permit>(std::move(permit));
     const bool is_hole = extent->extent().chunk_id() == 0;
-    auto result = StartTask(context_.runtime, FetchPiece(context_, replicas_, memory,
+    auto result = StartTask(context_.runtime, FetchPiece(context_, replicas_, memory, ticket_,
                                                          {fetch_offset_, length}, is_hole));
     pieces_.push_back({std::move(extent), length, std::move(memory), std::move(result)});
     fetch_offset_ += length;
@@ -146,7 +148,7 @@ class FileStreamReader : public StreamReader {
 
   static Task<ExtentReader::Result> FetchPiece(
       ClientContext& context, std::shared_ptr<ExtentReader> replicas,
-      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, FileRange range, bool is_hole) {
+      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, [[maybe_unused]] RequestAdmitter::Ticket ticket, FileRange range, bool is_hole) {
     if (!is_hole) co_await context.WaitForBandwidth(range.length);
     co_return co_await replicas->ReadRange(range.offset, range.length);
   }
@@ -191,6 +193,8 @@ class FileStreamReader : public StreamReader {
   // `pieces_` covers [read_offset_, fetch_offset_).
   uint64_t read_offset_;
   uint64_t fetch_offset_;
+  // Set only during the construction.
+  RequestAdmitter::Ticket ticket_;
   std::deque<Piece> pieces_;
   uint64_t window_bytes_ = kInitialWindowBytes;
   bool is_queueing_ = false;
@@ -201,8 +205,8 @@ class FileStreamReader : public StreamReader {
 
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
-                                                 FileRange range) {
-  return std::make_shared<FileStreamReader>(context, std::move(extents), range);
+                                                 FileRange range, RequestAdmitter::Ticket ticket) {
+  return std::make_shared<FileStreamReader>(context, std::move(extents), range, std::move(ticket));
 }
 
 }  // namespace rackfs

@@ -8,9 +8,9 @@
 namespace rackfs {
 
 // Returns a sequential reader of `range` in the version of the file that `extents` describes. It
-// starts reading ahead at once.
+// starts reading ahead at once, and holds `ticket` until those first pieces have been fetched.
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
-                                                 FileRange range);
+                                                 FileRange range, RequestAdmitter::Ticket ticket = nullptr);
 
 }  // namespace rackfs

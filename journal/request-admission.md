@@ -1,0 +1,44 @@
+# Refusing an overload that many clients cause together
+
+## Problem
+
+At a quarter above its capacity during a repair, the main job had appends that waited 77 s and reads that waited 33 s.
+`overload_benchmark 800` simulates that run, and reproduced it: goodput 580 MB/s, p99 46 s, maximum 66 s, and refusals after up to 47 s.
+
+The backlog limit of the client could not act:
+
+- It counts operations of one client, and first refuses at three times 16. The benchmark has 32 clients, which start 2 appends a second on average,
+  so 48 pending ones are 27 s of work. At that rate, half a second without a completion is normal, and was excused as an outage.
+- The benchmark reads through `OpenReadStream`, which was exempt.
+- The servers did refuse, once 96 MiB were queued. The client retried those refusals from a budget of 1,024, which such a slow client never exhausts.
+  A refused write then asked for a credit, and so joined the queue of streams, which may last 20 s.
+
+A count is the wrong unit, and one client is the wrong scope: each of 50,000 clients can have a single request pending.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each client refuses with a probability that follows its own latency | Not built. A client with one request a second learns too slowly, and one slow disk would refuse everything |
+| Refuse when the disk's expected wait is long | Not built. Streams keep that wait at a second or more, and would exclude requests for good |
+| Make the servers' existing refusals final | Not built. They come after the payload has crossed the link, and for each piece, so admitted work would be wasted |
+| Announce each request to its replicas, and limit the pending ones of each disk (chosen) | One small round trip. No change to the data path |
+
+The limit is a base plus the requests that complete in a target time, so it needs no model of the hardware. Reads and writes have separate
+limits: a write needs room on three disks, and would lose to reads under one. A request stays pending until the client releases it, so waits on links count too.
+A disk refuses only while it or its link is busy, because clients with slow links have long requests without overloading anything.
+
+## Tuning
+
+Simulated, reference hardware, 5 s before and 45 s after a rack loss, one seed for each cell. Cells are goodput in MB/s and the p99 in seconds.
+
+| Base and target: reads; writes | 800 offered | 1,300 | 3,200 | Refusals at 560 |
+|---|---|---|---|---|
+| 10, 0.3 s; 6, 0.5 s | 645, 2.9 | 666, 3.2 | 703, 2.7 | None at 540 |
+| 8, 0.2 s; 4, 0.4 s | 668, 1.8 | | 706, 1.5 | 9 |
+| 6, 0.2 s; 3, 0.3 s | 679, 1.6 | 776, 1.3 | | |
+| The second, and a refused write tries another chain | 660, 1.8 | 680, 1.6 | 688, 1.6 | 2; 119 with another seed |
+
+Goodput rises under lower limits partly because reads, which cost a third, replace writes. In all rows the p99 comes from the first ten seconds; later it is near 1.3 s.
+
+Counting twice the fair number of each other team's requests refused 32% of the lightest team's requests beside 52% of the busiest's, so it is now the fair number.

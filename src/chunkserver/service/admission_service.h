@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+
+#include "chunkserver/server_context.h"
+#include "chunkserver/service/request_backlog.h"
+#include "protocol/admission_methods.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Admits or refuses the new reads and writes of clients, before they transfer any data.
+//
+// Thread ownership: belongs to the server's runtime. Lifetime: must outlive Runtime::Shutdown().
+class AdmissionService {
+ public:
+  AdmissionService(ServerContext& server, RpcServer& rpc_server);
+
+  // Call periodically, with the lower of this server's shares of its link and of the rack's uplink.
+  void SampleLinkUsage(uint64_t bandwidth);
+
+ private:
+  using EmptyResult = absl::StatusOr<Message<google::protobuf::Empty>>;
+
+  struct DiskState {
+    DiskState();
+
+    RequestBacklog& GetBacklog(bool is_write) { return is_write ? writes : reads; }
+
+    RequestBacklog reads;
+    RequestBacklog writes;
+    TimePoint congestion_end_time = TimePoint::min();
+  };
+
+  Task<EmptyResult> AdmitRequest(RequestContext context,
+                                 Message<proto::AdmitRequestRequest> request);
+  Task<EmptyResult> ReleaseRequest(RequestContext context,
+                                   Message<proto::ReleaseRequestRequest> request);
+
+  ServerContext& server_;
+  std::map<DiskId, DiskState> disks_;
+  // The bytes that clients had read and written at `link_sample_time_`.
+  std::array<uint64_t, 2> sampled_bytes_{};
+  TimePoint link_sample_time_;
+  bool is_link_busy_ = false;
+};
+
+}  // namespace rackfs

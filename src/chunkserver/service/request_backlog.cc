@@ -1,0 +1,72 @@
+#include "chunkserver/service/request_backlog.h"
+
+#include <algorithm>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kExpiryCheckInterval = 250ms;
+
+}  // namespace
+
+bool RequestBacklog::TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t request_id,
+                                     bool is_congested) {
+  ExpireRequests(now);
+  recent_arrivals_.AddAmount(now, 1);
+  if (!is_congested || static_cast<double>(request_count_) < ComputeLimit(now)) {
+    excess_start_time_ = now;
+  } else if (ShouldRefuse(now, team_id)) {
+    refusal_end_time_ = now + options_.refusal_duration;
+    return false;
+  }
+  TeamRequests& requests = teams_[team_id];
+  if (requests.size() < options_.max_team_request_count &&
+      requests.try_emplace(request_id, now + options_.lifetime).second) {
+    ++request_count_;
+  }
+  return true;
+}
+
+void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id,
+                                    bool has_run) {
+  const auto team = teams_.find(team_id);
+  if (team == teams_.end() || team->second.erase(request_id) == 0) return;
+  --request_count_;
+  if (team->second.empty()) teams_.erase(team);
+  if (has_run) recent_completions_.AddAmount(now, 1);
+}
+
+double RequestBacklog::ComputeLimit(TimePoint now) const {
+  return options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
+}
+
+bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
+  double factor = options_.max_excess_factor;
+  if (now < refusal_end_time_ || now - excess_start_time_ >= options_.max_excess_duration) {
+    factor = 1;
+  } else if (recent_arrivals_.GetValue(now) >= options_.flood_factor * recent_completions_.GetValue(now)) {
+    factor = options_.flood_factor;
+  }
+  return static_cast<double>(CountCompetingRequests(team_id)) >= factor * ComputeLimit(now);
+}
+
+void RequestBacklog::ExpireRequests(TimePoint now) {
+  if (now < next_expiry_check_time_) return;
+  next_expiry_check_time_ = now + kExpiryCheckInterval;
+  request_count_ = 0;
+  for (auto& [team_id, requests] : teams_) {
+    absl::erase_if(requests, [now](const auto& request) { return request.second <= now; });
+    request_count_ += requests.size();
+  }
+  std::erase_if(teams_, [](const auto& team) { return team.second.empty(); });
+}
+
+size_t RequestBacklog::CountCompetingRequests(TeamId team_id) const {
+  const auto team = teams_.find(team_id);
+  const size_t max_count = 1 + (team == teams_.end() ? 0 : team->second.size());
+  size_t request_count = 0;
+  for (const auto& [id, requests] : teams_) request_count += std::min(requests.size(), max_count);
+  return request_count;
+}
+
+}  // namespace rackfs

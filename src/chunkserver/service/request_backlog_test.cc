@@ -1,0 +1,80 @@
+#include "chunkserver/service/request_backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace rackfs {
+namespace {
+
+class RequestBacklogTest : public ::testing::Test {
+ protected:
+  // Returns how many of `count` new requests are admitted.
+  int OfferRequests(TeamId team_id, int count, bool is_congested = true) {
+    int admitted_count = 0;
+    for (; count > 0; --count) {
+      admitted_count += backlog_.TryAdmitRequest(now_, team_id, ++last_id_, is_congested) ? 1 : 0;
+    }
+    return admitted_count;
+  }
+
+  void ReleaseRequests(TeamId team_id, bool has_run) {
+    for (uint64_t id = 1; id <= last_id_; ++id) backlog_.ReleaseRequest(now_, team_id, id, has_run);
+  }
+
+  RequestBacklog backlog_{{.base_count = 10, .target_delay = 500ms}};
+  TimePoint now_;
+  uint64_t last_id_ = 0;
+};
+
+TEST_F(RequestBacklogTest, FloodIsFirstRefusedAtTwiceTheLimit) {
+  EXPECT_EQ(OfferRequests(1, 100), 20);
+  ReleaseRequests(1, /*has_run=*/false);
+  EXPECT_EQ(OfferRequests(1, 100), 10);
+  ReleaseRequests(1, /*has_run=*/false);
+  now_ += 2s;
+  EXPECT_EQ(OfferRequests(1, 100), 20);
+}
+
+TEST_F(RequestBacklogTest, ExcessOverTheLimitIsRefusedOnlyOnceItPersists) {
+  EXPECT_EQ(OfferRequests(1, 12), 12);
+  now_ += 2s;
+  EXPECT_EQ(OfferRequests(1, 1), 1);
+  now_ += 1s;
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+}
+
+TEST_F(RequestBacklogTest, LimitGrowsWithTheCompletionRate) {
+  OfferRequests(1, 100);
+  ReleaseRequests(1, /*has_run=*/true);
+  EXPECT_EQ(OfferRequests(1, 100), 10 + 20 / 2);
+}
+
+TEST_F(RequestBacklogTest, UncongestedDiskRefusesNothing) {
+  EXPECT_EQ(OfferRequests(1, 5000, /*is_congested=*/false), 5000);
+}
+
+TEST_F(RequestBacklogTest, TeamThatNeverReleasesLeavesRoomForOthers) {
+  OfferRequests(1, 5000, /*is_congested=*/false);
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+  EXPECT_EQ(OfferRequests(2, 100), 5);
+}
+
+TEST_F(RequestBacklogTest, ManyTeamsShareOneLimit) {
+  int admitted_count = 0;
+  for (TeamId team_id = 1; team_id <= 100; ++team_id) admitted_count += OfferRequests(team_id, 1);
+  EXPECT_EQ(admitted_count, 20);
+}
+
+TEST_F(RequestBacklogTest, TeamCannotReleaseTheRequestsOfAnother) {
+  OfferRequests(1, 100);
+  ReleaseRequests(2, /*has_run=*/true);
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+}
+
+TEST_F(RequestBacklogTest, RequestsOfACrashedClientExpire) {
+  OfferRequests(1, 100);
+  now_ += 5s;
+  EXPECT_EQ(OfferRequests(1, 100), 20);
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,35 @@
+#include "client/burst_detector.h"
+
+#include <algorithm>
+
+namespace rackfs {
+namespace {
+
+// A burst has kMinBurstCount starts within kWindow, beyond kRateFactor times the expected number.
+constexpr Duration kWindow = 40ms;
+constexpr double kMinBurstCount = 4;
+constexpr double kRateFactor = 4;
+
+// A closed loop returns to half of its depth within this time.
+constexpr Duration kBurstLifetime = 10s;
+
+}  // namespace
+
+void BurstDetector::RecordStart(TimePoint now, uint64_t pending_count) {
+  if (now >= window_end_time_) {
+    window_end_time_ = now + kWindow;
+    window_count_ = 0;
+    min_burst_count_ = kMinBurstCount + kRateFactor * GetStartsPerSecond(now) * ToSeconds(kWindow);
+  }
+  recent_starts_.AddAmount(now, 1);
+  if (static_cast<double>(++window_count_) >= min_burst_count_) {
+    burst_pending_count_ = std::max(IsInBurst(now) ? burst_pending_count_ : 0, pending_count);
+    burst_end_time_ = now + kBurstLifetime;
+  } else if (pending_count > burst_pending_count_) {
+    burst_end_time_ = TimePoint::min();
+  } else if (IsInBurst(now) && 2 * pending_count >= burst_pending_count_) {
+    burst_end_time_ = now + kBurstLifetime;
+  }
+}
+
+}  // namespace rackfs

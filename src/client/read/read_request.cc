@@ -1,0 +1,30 @@
+#include "client/read/read_request.h"
+
+#include <array>
+
+#include "client/read/file_stream_reader.h"
+
+namespace rackfs {
+namespace {
+
+constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
+
+}  // namespace
+
+Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
+    ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range, TimePoint start_time) {
+  const uint64_t length = GetRangeEnd(range, extents->GetFileInfo().size) - range.offset;
+  const ExtentPointer extent = extents->FindExtent(range.offset);
+  if (length == 0 || length > kMaxRequestBytes || !extent) {
+    co_return CreateStreamReader(context, std::move(extents), range);
+  }
+  RequestAdmitter& admitter = context.read_admitter;
+  std::array<RequestAdmitter::Ticket, 2> tickets = {admitter.StartOperation()};
+  if (admitter.NeedsAdmission(length)) {
+    CO_ASSIGN_OR_RETURN(tickets[1], co_await admitter.AdmitRequest(extent->replicas(), start_time));
+  }
+  co_return CreateStreamReader(context, std::move(extents), range,
+                               std::make_shared<decltype(tickets)>(std::move(tickets)));
+}
+
+}  // namespace rackfs

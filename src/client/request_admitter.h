@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+
+#include <absl/status/statusor.h>
+
+#include "client/burst_detector.h"
+#include "proto/common.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace rackfs {
+
+// Asks the servers of a chunk whether a new read, or a new write, may start. BacklogLimiter sees
+// only the operations of its own client, and so misses an overload that many clients cause together.
+// Operations that are fast, frequent or part of a burst skip the round trip and are not refused.
+// See journal/request-admission.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class RequestAdmitter {
+ public:
+  // Ends what it stands for when the last copy is destroyed. May be null.
+  using Ticket = std::shared_ptr<void>;
+
+  enum class Kind : uint8_t { kRead, kWrite };
+
+  RequestAdmitter(Runtime& runtime, RpcClient& rpc, Kind kind, bool may_refuse)
+      : runtime_(runtime), rpc_(rpc), kind_(kind), may_refuse_(may_refuse) {}
+
+  // Counts an operation of the application as pending. Call it before any queue of the client.
+  Ticket StartOperation();
+
+  // True if a request for `byte_count` bytes should call AdmitRequest().
+  bool NeedsAdmission(uint64_t byte_count) const;
+
+  // Makes the request pending on the disks of `replicas`, or fails with ErrorReason::kOverloaded if
+  // one of them refuses it. A server that fails or answers late does not refuse.
+  // Nor is a request refused that has waited long for the masters since `start_time`.
+  Task<absl::StatusOr<Ticket>> AdmitRequest(
+      google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, TimePoint start_time);
+
+  void DisableRefusals() { may_refuse_ = false; }
+
+ private:
+  class Admission;
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  const Kind kind_;
+  bool may_refuse_;
+  BurstDetector burst_detector_;
+  // Of the pending operations, oldest first.
+  std::list<TimePoint> start_times_;
+  // Of the operation that ended last.
+  TimePoint completion_time_ = TimePoint::min();
+  Duration latency_{};
+  TimePoint refusal_time_ = TimePoint::min();
+};
+
+}  // namespace rackfs

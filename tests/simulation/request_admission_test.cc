@@ -1,0 +1,144 @@
+#include <absl/algorithm/container.h>
+
+#include "client/retry.h"
+#include "runtime/synchronization.h"
+#include "simulation/harness/control_fixture.h"
+#include "simulation/harness/open_loop_load.h"
+
+namespace rackfs {
+namespace {
+
+// An eighth of the reference speed and request size leaves the durations unchanged.
+constexpr uint64_t kScaleDivisor = 8;
+constexpr uint64_t kRequestBytes = 4 * kMiB / kScaleDivisor;
+// Of five disks, for the mix of the main job.
+constexpr double kCapacityBytesPerSecond = 40e6;
+
+class RequestAdmissionTest : public ControlTest {
+ protected:
+  void StartLoad(OpenLoopLoadOptions load_options = {}) {
+    options_.chunkservers_per_rack = 1;
+    options_.use_encryption = false;
+    options_.bandwidth.disk_bandwidth /= kScaleDivisor;
+    options_.master = {.chunk_bytes = 16 * kMiB};
+    StartCluster(1);
+    load_options.file_bytes = 8 * kMiB;
+    load_options.request_bytes = kRequestBytes;
+    load_.emplace(*cluster_, load_options);
+    for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().seek_time = 8ms;
+    // The servers measure the seek time.
+    load_->OfferLoad(kCapacityBytesPerSecond / 2, 5s);
+    load_->TakeOutcomes();
+  }
+
+  // Runs `loop_count` loops of `request_count` requests each, and returns the number of errors.
+  int RunClosedLoops(const ClientNode& client, int loop_count, int request_count) {
+    std::vector<Task<int>> loops;
+    loops.reserve(loop_count);
+    for (int index = 0; index < loop_count; ++index) {
+      loops.push_back(RunClosedLoop(*client.core, index, request_count));
+    }
+    return absl::c_accumulate(
+        client.RunTask(WaitForAll(client.process->GetRuntime(), std::move(loops))), 0);
+  }
+
+  static Task<int> RunClosedLoop(ClientCore& client, int loop_index, int request_count) {
+    const std::string path = OpenLoopLoad::GetPath(0, loop_index % 4);
+    int error_count = 0;
+    for (; request_count > 0; --request_count) {
+      absl::Status status;
+      if (loop_index % 2 == 0) {
+        status = (co_await client.ReadFile(path, {0, kRequestBytes})).status();
+      } else {
+        status = (co_await client.WriteAt(path, 0, Buffer::AllocateZeroed(kRequestBytes))).status();
+      }
+      error_count += status.ok() ? 0 : 1;
+    }
+    co_return error_count;
+  }
+
+  static Task<> WriteStream(ClientCore& client, std::string path) {
+    const std::shared_ptr<StreamWriter> writer = client.CreateFile({.path = std::move(path)});
+    const Buffer data = Buffer::AllocateZeroed(kMiB);
+    while (true) EXPECT_OK(co_await writer->Write(data));
+  }
+
+  std::optional<OpenLoopLoad> load_;
+};
+
+class OverloadFactorTest : public RequestAdmissionTest,
+                           public ::testing::WithParamInterface<double> {};
+
+TEST_P(OverloadFactorTest, ExcessIsRefusedAtOnceAndTheRestKeepsLatencyAndGoodput) {
+  constexpr Duration kDuration = 30s;
+  StartLoad();
+  load_->OfferLoad(GetParam() * kCapacityBytesPerSecond, kDuration);
+  std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+  const size_t refusal_count = std::erase_if(outcomes, [](const RequestOutcome& outcome) {
+    if (outcome.status.ok()) return false;
+    EXPECT_TRUE(IsOverloaded(outcome.status)) << outcome.status;
+    EXPECT_LT(outcome.latency, 1s);
+    return true;
+  });
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), 2);
+  EXPECT_GT(outcomes.size() * kRequestBytes / ToSeconds(kDuration), kCapacityBytesPerSecond);
+  EXPECT_GT(std::ranges::count(outcomes, false, &RequestOutcome::is_read), outcomes.size() / 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2, 5));
+
+TEST_F(RequestAdmissionTest, LoadBelowTheCapacityIsNotRefusedAfterAnOverload) {
+  StartLoad();
+  load_->OfferLoad(5 * kCapacityBytesPerSecond, 3s);
+  load_->OfferLoad(0.7 * kCapacityBytesPerSecond, 4s);
+  load_->TakeOutcomes();
+  load_->OfferLoad(0.7 * kCapacityBytesPerSecond, 15s);
+  for (const RequestOutcome& outcome : load_->TakeOutcomes()) ASSERT_OK(outcome.status);
+}
+
+TEST_F(RequestAdmissionTest, LightTeamIsRefusedLessThanTheBusiest) {
+  StartLoad();
+  load_->OfferLoad(2 * kCapacityBytesPerSecond, 15s);
+  const std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+  const auto get_refused_fraction = [&](size_t team_index) {
+    return static_cast<double>(std::ranges::count_if(outcomes, [&](const auto& outcome) {
+             return outcome.team_index == team_index && !outcome.status.ok();
+           })) / std::ranges::count(outcomes, team_index, &RequestOutcome::team_index);
+  };
+  EXPECT_LT(get_refused_fraction(7), get_refused_fraction(0) / 2);
+}
+
+TEST_F(RequestAdmissionTest, DeepClosedLoopIsNotRefused) {
+  StartLoad();
+  EXPECT_EQ(RunClosedLoops(load_->GetClient(0, 0), /*loop_count=*/200, /*request_count=*/5), 0);
+}
+
+TEST_F(RequestAdmissionTest, StreamsThatSaturateTheDisksDoNotExcludeRequests) {
+  StartLoad();
+  for (size_t host_index = 0; host_index < 4; ++host_index) {
+    const ClientNode& client = load_->GetClient(host_index, 1);
+    for (int index = 0; index < 4; ++index) {
+      client.process->GetRuntime().Spawn(
+          WriteStream(*client.core, absl::StrFormat("/team1/stream%d-%d", host_index, index)));
+    }
+  }
+  GetWorld().RunFor(5s);
+  EXPECT_EQ(RunClosedLoops(load_->GetClient(0, 0), /*loop_count=*/4, /*request_count=*/4), 0);
+}
+
+TEST_F(RequestAdmissionTest, ClientWithoutEarlyRefusalsWaitsBesideAnOverload) {
+  StartLoad({.team_count = 1});
+  const ClientNode client = cluster_->StartClient("waiting-client");
+  ASSERT_OK(client.RunTask(client.core->DisableEarlyRefusals()));
+  std::vector<Task<int>> loops;
+  loops.push_back(RunClosedLoop(*client.core, 0, 4));
+  loops.push_back(RunClosedLoop(*client.core, 1, 4));
+  Runtime& runtime = client.process->GetRuntime();
+  const auto error_counts = StartTask(runtime, WaitForAll(runtime, std::move(loops)));
+  load_->OfferLoad(5 * kCapacityBytesPerSecond, 8s);
+  EXPECT_EQ(client.RunTask(error_counts.TakeValue()), std::vector({0, 0}));
+}
+
+}  // namespace
+}  // namespace rackfs
