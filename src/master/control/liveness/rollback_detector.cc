@@ -122,7 +122,12 @@ Task<absl::Status> RollbackDetector::StartEpoch() {
       std::max(highest_epoch_, context_.GetState().GetEpoch()) + 1);
   command.mutable_start_epoch()->set_restore_epoch(context_.GetLeadership().restore_epoch);
   spdlog::warn("accepting the restored master state: epoch={}", command.start_epoch().epoch());
-  co_return (co_await context_.Propose(std::move(command))).status();
+  const uint64_t epoch = command.start_epoch().epoch();
+  const absl::Status status = (co_await context_.Propose(std::move(command))).status();
+  // A client repeats a slow request, and the first one may have started the same epoch meanwhile.
+  const ClusterState& state = context_.GetState();
+  const bool is_started = state.GetEpoch() == epoch && state.GetFreezeReason().empty();
+  co_return absl::IsFailedPrecondition(status) && is_started ? absl::OkStatus() : status;
 }
 
 bool RollbackDetector::CanStartFreeze() const {
