@@ -128,7 +128,8 @@ Future<absl::StatusOr<FileReader>> Client::OpenReader(FileReference file) {
 }
 
 Future<absl::StatusOr<ReadStream>> Client::OpenReadStream(FileReference file, FileRange range) {
-  return loop_->OpenHandle<ReadStream>(loop_->GetCore().OpenRefusableStream(std::move(file), range));
+  return loop_->OpenHandle<ReadStream>(
+      loop_->GetCore().OpenRefusableStream(std::move(file), range));
 }
 
 Future<absl::StatusOr<std::shared_ptr<ReadDelegation>>> Client::AcquireDelegation(

@@ -33,7 +33,8 @@ absl::Status RequireRegularFile(const FileInfo& file) {
       ErrorReason::kIsDirectory);
 }
 
-Task<absl::StatusOr<FileInfo>> WriteAndClose(ClientContext& context, std::shared_ptr<StreamWriter> writer, Buffer data) {
+Task<absl::StatusOr<FileInfo>> WriteAndClose(ClientContext& context,
+                                             std::shared_ptr<StreamWriter> writer, Buffer data) {
   RequestAdmitter::Ticket operation;
   RequestAdmitter::Ticket admission;
   // A longer file is a transfer, which waits its turn.
@@ -84,7 +85,8 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenReadStream(F
   co_return CreateStreamReader(*context_, std::move(extents), range);
 }
 
-Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenRefusableStream(FileReference file, FileRange range) {
+Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenRefusableStream(
+    FileReference file, FileRange range) {
   const TimePoint start_time = context_->runtime.GetTime();
   CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, std::move(file), range));
   co_return co_await StartReadRequest(*context_, std::move(extents), range, start_time);

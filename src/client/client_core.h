@@ -111,7 +111,8 @@ class ClientCore {
   Task<absl::StatusOr<std::shared_ptr<StreamReader>>> OpenReadStream(FileReference file,
                                                                      FileRange range = {});
   // Like OpenReadStream(), but a short range is refused if its disks are overloaded.
-  Task<absl::StatusOr<std::shared_ptr<StreamReader>>> OpenRefusableStream(FileReference file, FileRange range);
+  Task<absl::StatusOr<std::shared_ptr<StreamReader>>> OpenRefusableStream(FileReference file,
+                                                                          FileRange range);
 
   Task<absl::StatusOr<std::shared_ptr<ReadDelegation>>> AcquireDelegation(
       uint64_t file_id, std::function<void()> on_recall);

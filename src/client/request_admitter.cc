@@ -57,10 +57,9 @@ class RequestAdmitter::Admission {
 
   static Task<absl::Status> SendAdmission(RequestAdmitter& admitter,
                                           std::weak_ptr<Admission> admission, Target target) {
-    const auto reply =
-        co_await admitter.rpc_.Call(kAdmitRequestMethod, target.address, target.request,
-                                    {.deadline = admitter.runtime_.GetTime() + kAnswerTimeout,
-                                     .lane = kControlLane});
+    const auto reply = co_await admitter.rpc_.Call(
+        kAdmitRequestMethod, target.address, target.request,
+        {.deadline = admitter.runtime_.GetTime() + kAnswerTimeout, .lane = kControlLane});
     // The wait of a write for a failed replica is no backlog of the other two.
     if (const std::shared_ptr<Admission> self = admission.lock();
         self && !reply.ok() && !IsOverloaded(reply.status()) && target.request.is_write()) {

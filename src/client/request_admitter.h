@@ -13,9 +13,9 @@
 namespace rackfs {
 
 // Asks the servers of a chunk whether a new read, or a new write, may start. BacklogLimiter sees
-// only the operations of its own client, and so misses an overload that many clients cause together.
-// Operations that are fast, frequent or part of a burst skip the round trip and are not refused.
-// See journal/request-admission.md.
+// only the operations of its own client, and so misses an overload that many clients cause
+// together. Operations that are fast, frequent or part of a burst skip the round trip and are not
+// refused. See journal/request-admission.md.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class RequestAdmitter {

@@ -102,9 +102,12 @@ TEST_F(RequestAdmissionTest, LightTeamIsRefusedLessThanTheBusiest) {
   load_->OfferLoad(2 * kCapacityBytesPerSecond, 15s);
   const std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
   const auto get_refused_fraction = [&](size_t team_index) {
-    return static_cast<double>(std::ranges::count_if(outcomes, [&](const auto& outcome) {
-             return outcome.team_index == team_index && !outcome.status.ok();
-           })) / std::ranges::count(outcomes, team_index, &RequestOutcome::team_index);
+    return static_cast<double>(std::ranges::count_if(outcomes,
+                                                     [&](const auto& outcome) {
+                                                       return outcome.team_index == team_index &&
+                                                              !outcome.status.ok();
+                                                     })) /
+           std::ranges::count(outcomes, team_index, &RequestOutcome::team_index);
   };
   EXPECT_LT(get_refused_fraction(7), get_refused_fraction(0) / 2);
 }

@@ -40,7 +40,8 @@ Task<AdmissionService::EmptyResult> AdmissionService::AdmitRequest(
   CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
   DiskState& state = disks_[disk->id];
   const TimePoint now = server_.runtime.GetTime();
-  if (is_link_busy_ || disk->device.GetQueue().GetScheduler().GetExpectedWait(now) >= kMinCongestedWait) {
+  if (is_link_busy_ ||
+      disk->device.GetQueue().GetScheduler().GetExpectedWait(now) >= kMinCongestedWait) {
     state.congestion_end_time = now + kCongestionDuration;
   }
   if (state.GetBacklog(header.is_write())

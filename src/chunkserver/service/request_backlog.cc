@@ -44,7 +44,8 @@ bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
   double factor = options_.max_excess_factor;
   if (now < refusal_end_time_ || now - excess_start_time_ >= options_.max_excess_duration) {
     factor = 1;
-  } else if (recent_arrivals_.GetValue(now) >= options_.flood_factor * recent_completions_.GetValue(now)) {
+  } else if (recent_arrivals_.GetValue(now) >=
+             options_.flood_factor * recent_completions_.GetValue(now)) {
     factor = options_.flood_factor;
   }
   return static_cast<double>(CountCompetingRequests(team_id)) >= factor * ComputeLimit(now);

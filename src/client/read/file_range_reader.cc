@@ -14,13 +14,15 @@ constexpr uint64_t kMaxRangeBytes = 1 * kGiB;
 constexpr uint64_t kLookupBytes = 16 * kMiB;
 
 Task<absl::StatusOr<Buffer>> ReadVersion(ClientContext& context,
-                                         std::shared_ptr<ExtentCache> extents, FileRange range, TimePoint start_time) {
+                                         std::shared_ptr<ExtentCache> extents, FileRange range,
+                                         TimePoint start_time) {
   const uint64_t length = GetRangeEnd(range, extents->GetFileInfo().size) - range.offset;
   if (length > kMaxRangeBytes) {
     co_return absl::InvalidArgumentError(absl::StrFormat(
         "the range is too long for one buffer: length=%d limit=%d", length, kMaxRangeBytes));
   }
-  CO_ASSIGN_OR_RETURN(const auto stream, co_await StartReadRequest(context, extents, range, start_time));
+  CO_ASSIGN_OR_RETURN(const auto stream,
+                      co_await StartReadRequest(context, extents, range, start_time));
   Buffer output;
   for (uint64_t offset = 0; offset < length;) {
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await stream->ReadNext());
@@ -54,7 +56,8 @@ class FileRangeReader : public RangeReader {
     const TimePoint start_time = context_.runtime.GetTime();
     if (extents_->FindExtent(offset)) {
       const std::shared_ptr<ExtentCache> extents = extents_;
-      const auto data = StartTask(context_.runtime, ReadVersion(context_, extents, range, start_time));
+      const auto data =
+          StartTask(context_.runtime, ReadVersion(context_, extents, range, start_time));
       if (!state) {
         proto::QueryRequest request;
         *request.mutable_get_file_info()->mutable_file() = EncodeFileReference(file);
@@ -91,7 +94,8 @@ Task<absl::StatusOr<Buffer>> ReadFileRange(ClientContext& context, FileReference
   const TimePoint deadline = context.GetDeadline();
   while (true) {
     CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(context, file, range));
-    absl::StatusOr<Buffer> result = co_await ReadVersion(context, std::move(extents), range, start_time);
+    absl::StatusOr<Buffer> result =
+        co_await ReadVersion(context, std::move(extents), range, start_time);
     if (GetReason(result.status()) != ErrorReason::kFileChanged ||
         context.runtime.GetTime() >= deadline) {
       co_return result;

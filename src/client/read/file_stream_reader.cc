@@ -24,7 +24,8 @@ constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
 class FileStreamReader : public StreamReader {
  public:
-  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range, RequestAdmitter::Ticket ticket)
+  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range,
+                   RequestAdmitter::Ticket ticket)
       : context_(context),
         extents_(std::move(extents)),
         start_time_(context.runtime.GetTime()),
@@ -148,7 +149,8 @@ class FileStreamReader : public StreamReader {
 
   static Task<ExtentReader::Result> FetchPiece(
       ClientContext& context, std::shared_ptr<ExtentReader> replicas,
-      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory, [[maybe_unused]] RequestAdmitter::Ticket ticket, FileRange range, bool is_hole) {
+      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory,
+      [[maybe_unused]] RequestAdmitter::Ticket ticket, FileRange range, bool is_hole) {
     if (!is_hole) co_await context.WaitForBandwidth(range.length);
     co_return co_await replicas->ReadRange(range.offset, range.length);
   }

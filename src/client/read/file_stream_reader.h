@@ -11,6 +11,7 @@ namespace rackfs {
 // starts reading ahead at once, and holds `ticket` until those first pieces have been fetched.
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
-                                                 FileRange range, RequestAdmitter::Ticket ticket = nullptr);
+                                                 FileRange range,
+                                                 RequestAdmitter::Ticket ticket = nullptr);
 
 }  // namespace rackfs

@@ -12,7 +12,8 @@ constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
 }  // namespace
 
 Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
-    ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range, TimePoint start_time) {
+    ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range,
+    TimePoint start_time) {
   const uint64_t length = GetRangeEnd(range, extents->GetFileInfo().size) - range.offset;
   const ExtentPointer extent = extents->FindExtent(range.offset);
   if (length == 0 || length > kMaxRequestBytes || !extent) {

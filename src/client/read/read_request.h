@@ -11,6 +11,7 @@ namespace rackfs {
 // can fail with ErrorReason::kOverloaded instead. A long range is a transfer, which waits its turn.
 // `start_time` precedes the lookup of `extents`.
 Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
-    ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range, TimePoint start_time);
+    ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range,
+    TimePoint start_time);
 
 }  // namespace rackfs

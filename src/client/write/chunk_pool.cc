@@ -117,8 +117,9 @@ void ChunkPool::ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk) {
                                                  &proto::ReplicaLocation::disk_id);
   if (sealing_replica == replicas.end()) return;
   std::erase_if(chunks_, [&](const std::shared_ptr<ChunkWriter>& chunk) {
-    const bool is_affected = std::ranges::count(chunk->GetChunk().replicas(), sealing_replica->address(),
-                                                &proto::ReplicaLocation::address) > 0;
+    const bool is_affected =
+        std::ranges::count(chunk->GetChunk().replicas(), sealing_replica->address(),
+                           &proto::ReplicaLocation::address) > 0;
     if (is_affected) ReleaseChunk(*chunk);
     return is_affected;
   });

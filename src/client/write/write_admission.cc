@@ -16,7 +16,8 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> AdmitWrite(ClientContext& context,
   if (!admitter.NeedsAdmission(byte_count)) co_return nullptr;
   const TimePoint start_time = context.runtime.GetTime();
   const auto acquire_chunk = [&] {
-    return context.chunk_pool.AcquireChunk(std::min(byte_count, kFrameBytes), context.GetDeadline());
+    return context.chunk_pool.AcquireChunk(std::min(byte_count, kFrameBytes),
+                                           context.GetDeadline());
   };
   CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenChunk> lease, co_await acquire_chunk());
   absl::StatusOr<RequestAdmitter::Ticket> ticket =
@@ -27,7 +28,8 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> AdmitWrite(ClientContext& context,
   const auto other_lease = co_await StartTask(context.runtime, acquire_chunk())
                                .TakeValue(context.runtime.GetTime() + kAllocationTimeout);
   if (!other_lease || !other_lease->ok()) co_return ticket;
-  ticket = co_await admitter.AdmitRequest((**other_lease)->writer->GetChunk().replicas(), context.runtime.GetTime());
+  ticket = co_await admitter.AdmitRequest((**other_lease)->writer->GetChunk().replicas(),
+                                          context.runtime.GetTime());
   // The lease that ends last leaves its chunk at the front.
   lease.reset();
   co_return ticket;

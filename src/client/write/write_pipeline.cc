@@ -29,7 +29,8 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
 }
 
 // The wait for the commit does not count, so that a failover of the masters causes no refusals.
-Task<> HoldUntilDurable([[maybe_unused]] RequestAdmitter::Ticket admission, std::shared_ptr<WritePipeline> pipeline, uint64_t byte_count) {
+Task<> HoldUntilDurable([[maybe_unused]] RequestAdmitter::Ticket admission,
+                        std::shared_ptr<WritePipeline> pipeline, uint64_t byte_count) {
   co_await pipeline->WaitUntilDurable(byte_count, kNoDeadline);
 }
 
@@ -374,13 +375,15 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& con
   CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit permit,
       co_await context.memory.writes.AcquireBytes(GetTotalSize(parts), /*is_continuation=*/false));
-  CO_ASSIGN_OR_RETURN(RequestAdmitter::Ticket admission, co_await AdmitWrite(context, GetTotalSize(parts)));
-  co_return co_await WriteReservedBytes(context, std::move(parts), std::move(target), std::move(admission));
+  CO_ASSIGN_OR_RETURN(RequestAdmitter::Ticket admission,
+                      co_await AdmitWrite(context, GetTotalSize(parts)));
+  co_return co_await WriteReservedBytes(context, std::move(parts), std::move(target),
+                                        std::move(admission));
 }
 
-Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& context,
-                                                                 std::vector<Buffer> parts,
-                                                                 proto::Commit target, RequestAdmitter::Ticket admission) {
+Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(
+    ClientContext& context, std::vector<Buffer> parts, proto::Commit target,
+    RequestAdmitter::Ticket admission) {
   const uint64_t byte_count = GetTotalSize(parts);
   const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
   const uint64_t slice_bytes =
@@ -390,7 +393,8 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& 
       pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));
     }
   }
-  if (admission) context.runtime.Spawn(HoldUntilDurable(std::move(admission), pipeline, byte_count));
+  if (admission)
+    context.runtime.Spawn(HoldUntilDurable(std::move(admission), pipeline, byte_count));
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
   pipeline->Cancel();
   if (!result.ok()) co_return result.status();

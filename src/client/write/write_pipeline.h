@@ -132,8 +132,8 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& con
 
 // Like WriteAtomically(), for a caller that holds the memory of `parts`. It is not refused by
 // AdmitWrite(), and holds `admission` until the bytes are durable.
-Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(ClientContext& context,
-                                                                 std::vector<Buffer> parts,
-                                                                 proto::Commit target, RequestAdmitter::Ticket admission = nullptr);
+Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(
+    ClientContext& context, std::vector<Buffer> parts, proto::Commit target,
+    RequestAdmitter::Ticket admission = nullptr);
 
 }  // namespace rackfs

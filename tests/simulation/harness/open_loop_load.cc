@@ -48,9 +48,10 @@ OpenLoopLoad::OpenLoopLoad(SimulatedCluster& cluster, const OpenLoopLoadOptions&
     }
     for (size_t file = 0; file < options.files_per_team; ++file) {
       const ClientNode& client = GetClient(file % options.host_count, team);
-      uploads.emplace_back(client, StartTask(client.process->GetRuntime(),
-                                             WriteRecords(*client.core, GetPath(team, file), record_,
-                                                          options.file_bytes / record_.size())));
+      uploads.emplace_back(client,
+                           StartTask(client.process->GetRuntime(),
+                                     WriteRecords(*client.core, GetPath(team, file), record_,
+                                                  options.file_bytes / record_.size())));
     }
   }
   for (const auto& [client, status] : uploads) {
@@ -89,8 +90,8 @@ std::vector<RequestOutcome> OpenLoopLoad::TakeOutcomes() {
 
 Task<absl::Status> OpenLoopLoad::ReadRange(ClientCore& client, std::string path,
                                            uint64_t offset) const {
-  CO_ASSIGN_OR_RETURN(const auto reader,
-                      co_await client.OpenRefusableStream(std::move(path), {offset, record_.size()}));
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await client.OpenRefusableStream(
+                                             std::move(path), {offset, record_.size()}));
   for (uint64_t byte_count = 0; byte_count < record_.size();) {
     CO_ASSIGN_OR_RETURN(const Buffer data, co_await reader->ReadNext());
     RACKFS_CHECK(!data.empty());
@@ -100,8 +101,9 @@ Task<absl::Status> OpenLoopLoad::ReadRange(ClientCore& client, std::string path,
 }
 
 Task<> OpenLoopLoad::RunRequest(ClientCore& client, Arrival arrival) {
-  RequestOutcome& outcome = outcomes_.emplace_back(RequestOutcome{
-      .is_read = arrival.is_read, .team_index = arrival.team_index, .start_time = world_.GetTime()});
+  RequestOutcome& outcome = outcomes_.emplace_back(RequestOutcome{.is_read = arrival.is_read,
+                                                                  .team_index = arrival.team_index,
+                                                                  .start_time = world_.GetTime()});
   std::string path = GetPath(arrival.team_index, arrival.file_index);
   if (arrival.is_read) {
     const uint64_t record_index = arrival.random_bits % (options_.file_bytes / record_.size());

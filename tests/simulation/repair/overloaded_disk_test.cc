@@ -19,7 +19,8 @@ TEST_F(OverloadedDiskTest, ClientOverloadOfSlowDisksMakesNoneOverdueAndStartsNoR
   }
   const Duration duration = 8 * options_.master.control.GetOverdueTimeout();
   for (Duration elapsed_time = 0s; elapsed_time < duration; elapsed_time += 1s) {
-    load.OfferLoad(5.0 * options_.rack_count * options_.bandwidth.disk_bandwidth / kSlowdownFactor, 1s);
+    load.OfferLoad(5.0 * options_.rack_count * options_.bandwidth.disk_bandwidth / kSlowdownFactor,
+                   1s);
     const proto::ClusterStatus status = FetchStatus();
     ASSERT_EQ(status.traffic().repair(), 0);
     ASSERT_EQ(status.faulty_disks(), 0);
