@@ -151,7 +151,7 @@ std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
 }
 
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
-  if (budget_.GetPlannedRates().GetReservationCount() >= kMaxTaskCount) return std::nullopt;
+  if (budget_.GetPlannedRates().GetReservationCount() >= GetMaxTaskCount()) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
   // Postponing a blocked group can expose a less urgent one to the second search.
   for (int search_count = 0; search_count < 2;) {
@@ -441,9 +441,9 @@ std::array<double, 3> RepairScheduler::EstimateBusySeconds(DiskIndex source) con
 
 double RepairScheduler::GetMinRateFraction() const {
   // Reusing gaps splits the budget into ever more tasks, so the gaps must grow with their number.
-  return std::clamp(
-      static_cast<double>(budget_.GetPlannedRates().GetReservationCount()) / kMaxTaskCount,
-      kLowMinRateFraction, kHighMinRateFraction);
+  return std::clamp(static_cast<double>(budget_.GetPlannedRates().GetReservationCount()) /
+                        static_cast<double>(GetMaxTaskCount()),
+                    kLowMinRateFraction, kHighMinRateFraction);
 }
 
 double RepairScheduler::GetBacklogScore(DiskIndex source) const {

@@ -63,7 +63,9 @@ class RepairScheduler {
         budget_(budget),
         advisor_(advisor) {}
 
-  static constexpr size_t kMaxTaskCount = 8192;
+  // A copy occupies two disks, so this many tasks can keep every disk busy. The minimum serves a
+  // smaller cluster, whose disks each take part in several tasks.
+  size_t GetMaxTaskCount() const { return std::max<size_t>(8192, catalog_.GetDiskCount() / 2); }
 
   // The least time between two passes, whose cost grows with the number of racks that have work.
   static Duration GetPassInterval(size_t rack_count) {

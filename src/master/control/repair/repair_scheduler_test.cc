@@ -55,6 +55,24 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST(LargeRepairSchedulerTest, TaskCountGrowsWithTheDiskCount) {
+  constexpr DiskIndex kDiskCount = 24'000;
+  ClusterModel model({.rack_sizes = std::vector<size_t>(400, kDiskCount / 400),
+                      .bandwidths = {.rack_bandwidth = 100'000'000'000}});
+  BandwidthBudget budget(model.GetCatalog());
+  RepairQueue queue(model.GetCatalog(), budget);
+  RepairScheduler scheduler(model.GetCatalog(), model.GetPlacement(), queue, budget);
+  for (DiskIndex disk = 0; disk < kDiskCount; ++disk) {
+    queue.PutChunk(disk + 1, 256 * kMiB,
+                   {.sources = {disk}, .kept_disks = {disk, (disk + kDiskCount / 2) % kDiskCount}});
+  }
+  size_t task_count = 0;
+  for (const RackIndex rack : scheduler.StartPass(TimePoint(), {1, 1, 1, 1, 1})) {
+    while (scheduler.CreateTask(rack)) ++task_count;
+  }
+  EXPECT_GT(task_count, 10'000);
+}
+
 // All chunks are members of one stripe, so each avoids the destinations of the others.
 class ExclusiveAdvisor final : public DestinationAdvisor {
  public:
