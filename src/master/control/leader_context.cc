@@ -8,6 +8,14 @@
 
 namespace rackfs {
 
+LeaderContext::LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
+    : ControlEnvironment(environment),
+      leadership_(leadership),
+      tasks_(runtime),
+      catalog_(bandwidths) {
+  Spawn(AbandonObsoleteCalls());
+}
+
 bool LeaderContext::IsActive() const {
   has_ended_ = has_ended_ || master.GetLog().GetLeadership() != leadership_;
   return !has_ended_;
@@ -83,13 +91,42 @@ absl::Status LeaderContext::CheckActive() const {
   return absl::UnavailableError("this master is no longer the leader");
 }
 
-absl::Status LeaderContext::CheckRegistration(ServerIndex server,
-                                              LogIndex registration_log_index) const {
-  const ServerRecord& record = GetServers().GetServer(server);
-  if (!record.is_dead && record.registration_log_index == registration_log_index) {
+void LeaderContext::AddPendingCall(std::optional<ServerIndex> server, PendingCall& call) {
+  if (!server) return unregistered_calls_.push_back(call);
+  call.registration_log_index = GetServers().GetServer(*server).registration_log_index;
+  if (*server >= server_calls_.size()) server_calls_.resize(*server + 1);
+  server_calls_[*server].push_back(call);
+}
+
+absl::Status LeaderContext::CheckCall(std::optional<ServerIndex> server,
+                                      const PendingCall& call) const {
+  RETURN_IF_ERROR(CheckActive());
+  if (!server) return absl::OkStatus();
+  const ServerRecord& record = GetServers().GetServer(*server);
+  if (!record.is_dead && record.registration_log_index == call.registration_log_index) {
     return absl::OkStatus();
   }
   return absl::AbortedError("the chunkserver has died or registered again: server=" + record.name);
+}
+
+Task<> LeaderContext::AbandonObsoleteCalls() {
+  for (bool is_active = true; is_active;) {
+    is_active = co_await Sleep(kMaxWaitTime);
+    AbandonCalls(std::nullopt, unregistered_calls_);
+    for (ServerIndex server = 0; server < server_calls_.size(); ++server) {
+      AbandonCalls(server, server_calls_[server]);
+    }
+  }
+}
+
+void LeaderContext::AbandonCalls(std::optional<ServerIndex> server, PendingCalls& calls) const {
+  while (!calls.empty()) {
+    PendingCall& call = calls.front();
+    const absl::Status status = CheckCall(server, call);
+    if (status.ok()) return;
+    calls.pop_front();
+    call.abandon(status);
+  }
 }
 
 void LeaderContext::RecordRequest(ServerIndex server, const absl::Status& status) {

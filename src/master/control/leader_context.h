@@ -1,8 +1,12 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
+
+#include <boost/intrusive/list.hpp>
 
 #include "common/settings.h"
 #include "common/status.h"
@@ -46,11 +50,7 @@ class LeaderContext : public ControlEnvironment {
   // No task may wait longer than this without checking IsActive().
   static constexpr Duration kMaxWaitTime = 1s;
 
-  LeaderContext(const ControlEnvironment& environment, const Leadership& leadership)
-      : ControlEnvironment(environment),
-        leadership_(leadership),
-        tasks_(runtime),
-        catalog_(bandwidths) {}
+  LeaderContext(const ControlEnvironment& environment, const Leadership& leadership);
 
   // Once false, it stays false.
   bool IsActive() const;
@@ -93,21 +93,19 @@ class LeaderContext : public ControlEnvironment {
                                              Request request, Duration timeout,
                                              std::optional<ServerIndex> server = std::nullopt,
                                              bool counts_error = true) {
-    const LogIndex registration =
-        server ? GetServers().GetServer(*server).registration_log_index : 0;
+    CO_RETURN_IF_ERROR(CheckActive());
     const auto promise =
         StartTask(runtime, rpc_client.Call(method, std::move(address), std::move(request),
                                            {.deadline = GetTime() + timeout}));
-    while (true) {
-      auto reply = co_await promise.TakeValue(GetTime() + kMaxWaitTime);
-      if (reply) co_await WaitForTurn(/*is_continuation=*/false);
-      CO_RETURN_IF_ERROR(CheckActive());
-      if (server) CO_RETURN_IF_ERROR(CheckRegistration(*server, registration));
-      if (!reply) continue;
-      if (server && (counts_error || reply->ok())) RecordRequest(*server, reply->status());
-      CO_RETURN_IF_ERROR(reply->status());
-      co_return std::move((*reply)->header);
-    }
+    PendingCall call = {
+        .abandon = [&promise](const absl::Status& error) { promise.SetValue(error); }};
+    AddPendingCall(server, call);
+    auto reply = (co_await promise.TakeValue()).value_or(absl::CancelledError());
+    co_await WaitForTurn(/*is_continuation=*/false);
+    CO_RETURN_IF_ERROR(CheckCall(server, call));
+    if (server && (counts_error || reply.ok())) RecordRequest(*server, reply.status());
+    CO_RETURN_IF_ERROR(reply.status());
+    co_return std::move(reply->header);
   }
 
   // Stamps `request` and sends it to the server of `disk`. Fails at once unless AllowsChanges(), or
@@ -142,8 +140,23 @@ class LeaderContext : public ControlEnvironment {
                          google::protobuf::RepeatedPtrField<proto::ChunkSummary>& chunks) const;
 
  private:
+  using Hook =
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  struct PendingCall : Hook {
+    std::function<void(const absl::Status&)> abandon;
+    LogIndex registration_log_index = 0;
+  };
+  // In the order of their start.
+  using PendingCalls =
+      boost::intrusive::list<PendingCall, boost::intrusive::constant_time_size<false>>;
+
   Task<bool> WaitForTurn(bool is_continuation);
-  absl::Status CheckRegistration(ServerIndex server, LogIndex registration_log_index) const;
+  void AddPendingCall(std::optional<ServerIndex> server, PendingCall& call);
+  // Fails if the term has ended, or if `server` has died or registered since the start of `call`.
+  absl::Status CheckCall(std::optional<ServerIndex> server, const PendingCall& call) const;
+  // Every disk can have a long call, so these are checked by server instead of by one timer each.
+  Task<> AbandonObsoleteCalls();
+  void AbandonCalls(std::optional<ServerIndex> server, PendingCalls& calls) const;
   void RecordRequest(ServerIndex server, const absl::Status& status);
 
   const Leadership leadership_;
@@ -152,6 +165,9 @@ class LeaderContext : public ControlEnvironment {
   BackgroundQueue background_queue_{runtime, tasks_, settings.background_time_per_turn};
   DiskCatalog catalog_;
   std::vector<RequestFailures> request_failures_;
+  // Indexed by ServerIndex.
+  std::deque<PendingCalls> server_calls_;
+  PendingCalls unregistered_calls_;
 };
 
 // Interprets one field of a BackgroundPolicy: the result is in [0, 1], and 1 if it is not set.
