@@ -47,6 +47,12 @@ size_t GetMaxChunkserverConnectionCount(const MasterOptions& options) {
   return GetMaxConnectionCount(options) * 2 / 3;
 }
 
+ControlSettings MakeControlSettings(const MasterOptions& options) {
+  ControlSettings settings = options.settings.control;
+  settings.max_connection_count = GetMaxChunkserverConnectionCount(options);
+  return settings;
+}
+
 // The fetched state can have the size of the whole budget.
 bool CanHoldSecondState(const MetadataState& state, const MasterOptions& options) {
   const metadata::MemoryLimits limits = options.GetMemoryLimits();
@@ -94,7 +100,7 @@ struct Master::Components {
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
                  options.settings.control, options.name),
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
-                   options.settings.control),
+                   MakeControlSettings(options)),
         connectivity(runtime, rpc_server, chunkserver_client, log, liveness,
                      options.settings.control, options.settings.paxos.election_timeout),
         handover(runtime, master_client, paxos, controller, connectivity,

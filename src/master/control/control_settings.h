@@ -35,6 +35,11 @@ struct ControlSettings {
   // Of a new cluster. Not a setting: simulations lower it to model an upgraded cluster.
   FeatureLevel initial_feature_level = kMaxFeatureLevel;
 
+  // The limit of connections to chunkservers. Not a setting: it follows from MasterOptions.
+  size_t max_connection_count = SIZE_MAX;
+  // The servers whose digests, and the disks whose listings, are compared at one time.
+  size_t max_reconciliation_count = 64;
+
   // See BackgroundQueue.
   Duration background_time_per_turn = 100us;
 

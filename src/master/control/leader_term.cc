@@ -15,8 +15,6 @@ constexpr Duration kMetricsInterval = 1s;
 // A scan of 12,000 servers takes up to 3 ms. This pause keeps a request from waiting for several.
 constexpr Duration kStatusScanPause = 10ms;
 constexpr size_t kMaxAvoidedDiskCount = 64;
-// Enough for a rack of servers with many disks.
-constexpr size_t kMaxLateDiskCount = 512;
 constexpr Duration kLateDisksLifetime = 100ms;
 
 // Without pacing, the budgets only bound the number of tasks.
@@ -34,7 +32,9 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       monitor_(context_, rollback_detector_,
                {.on_disk_refreshed = std::bind_front(&LeaderTerm::ExamineDisk, this),
                 .on_findings =
-                    std::bind_front(&FindingCollector::RequestCollection, &finding_collector_)}),
+                    std::bind_front(&FindingCollector::RequestCollection, &finding_collector_),
+                .is_reconciliation_waiting =
+                    std::bind_front(&InventoryReconciler::IsWaiting, &reconciler_)}),
       checker_(context_, std::bind_front(&Scrubber::RecordBadReplica, &scrubber_)),
       seal_confirmer_(context_, checker_),
       reconciler_(context_, rollback_detector_, checker_),
@@ -78,7 +78,7 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
   const size_t requested_count = avoided_disks.size();
   avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
   if (context_.GetTime() >= late_disks_expiry_) {
-    late_disks_ = FindDisksWithLateHeartbeats(context_, kMaxLateDiskCount);
+    late_disks_ = FindDisksWithLateHeartbeats(context_);
     late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
   }
   avoided_disks.insert(avoided_disks.end(), late_disks_.begin(), late_disks_.end());

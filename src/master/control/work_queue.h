@@ -41,6 +41,21 @@ class WorkQueue {
     change_.NotifyOne();
   }
 
+  // True from Schedule() until a run has succeeded and no other has been requested.
+  bool Contains(const Key& key) const { return entries_.contains(key); }
+
+  // True if the run for `key` is due, but has to wait for those of other keys.
+  bool IsWaiting(const Key& key) const {
+    const auto entry = entries_.find(key);
+    return entry != entries_.end() && !entry->second.is_running &&
+           entry->second.due_time <= context_.GetTime();
+  }
+
+  void SetMaxRunningCount(size_t max_running_count) {
+    max_running_count_ = max_running_count;
+    change_.NotifyOne();
+  }
+
  private:
   static constexpr Duration kMinBackoff = 50ms;
   static constexpr Duration kMaxBackoff = 2s;
@@ -90,7 +105,7 @@ class WorkQueue {
   }
 
   LeaderContext& context_;
-  const size_t max_running_count_;
+  size_t max_running_count_;
   const Handler handler_;
   ConditionVariable change_;
   absl::btree_map<Key, Entry> entries_;

@@ -1,6 +1,7 @@
 #include "master/control/inventory/inventory_reconciler.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "common/replica_digest.h"
 #include "master/control/repair/chunk_assessment.h"
@@ -9,7 +10,6 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxConcurrentDisks = 64;
 constexpr uint32_t kPageSize = 4096;
 constexpr int kReplicasPerStep = 256;
 constexpr size_t kMaxBatchSize = 256;
@@ -18,6 +18,13 @@ constexpr Duration kMinAuditInterval = 10s;
 
 // Beyond this many, correcting the digest would hold the loop for too long.
 constexpr size_t kMaxDigestCorrections = 65536;
+
+const proto::DiskRegistration* FindReport(const proto::GetRegistrationResponse& registration,
+                                          DiskId disk_id) {
+  const auto report =
+      std::ranges::find(registration.disks(), disk_id, &proto::DiskRegistration::disk_id);
+  return report == registration.disks().end() ? nullptr : &*report;
+}
 
 }  // namespace
 
@@ -28,63 +35,125 @@ InventoryReconciler::InventoryReconciler(LeaderContext& context,
       rollback_detector_(rollback_detector),
       checker_(checker),
       page_mutex_(context.runtime, 1),
-      queue_(context, kMaxConcurrentDisks, [this](DiskIndex disk) { return ReconcileDisk(disk); }) {
-}
+      server_queue_(context, context.settings.max_reconciliation_count,
+                    [this](ServerIndex server) { return ReconcileServer(server); }),
+      disk_queue_(context, context.settings.max_reconciliation_count,
+                  [this](DiskIndex disk) { return ReconcileDisk(disk); }) {}
 
 void InventoryReconciler::ExamineDisk(DiskIndex disk) {
-  const Duration interval =
-      std::clamp(context_.settings.scrub_period, kMinAuditInterval, kMaxAuditInterval);
-  while (next_audit_times_.size() <= disk) {
-    next_audit_times_.push_back(context_.GetTime() + context_.runtime.AddJitter(interval));
+  const auto draw_audit_time = [&] {
+    return context_.GetTime() +
+           context_.runtime.AddJitter(
+               std::clamp(context_.settings.scrub_period, kMinAuditInterval, kMaxAuditInterval));
+  };
+  const DiskRecord& record = context_.GetServers().GetDisk(disk);
+  while (audits_.size() <= record.server_index) audits_.push_back({draw_audit_time()});
+  Audit& audit = audits_[record.server_index];
+  const bool is_audit_due = context_.GetTime() >= audit.next_time;
+  if (!is_audit_due && (record.is_reconciled || disk_queue_.Contains(disk))) return;
+  if (!context_.GetCatalog().GetDisk(disk).is_reachable || !context_.AllowsChanges()) return;
+  if (is_audit_due) audit = {draw_audit_time(), /*is_due=*/true};
+  server_queue_.Schedule(record.server_index);
+}
+
+bool InventoryReconciler::IsWaiting(DiskIndex disk) const {
+  return disk_queue_.Contains(disk)
+             ? disk_queue_.IsWaiting(disk)
+             : server_queue_.IsWaiting(context_.GetServers().GetDisk(disk).server_index);
+}
+
+Task<absl::Status> InventoryReconciler::ReconcileServer(ServerIndex server) {
+  const auto is_due = [&](DiskIndex disk) {
+    return (audits_[server].is_due || !context_.GetServers().GetDisk(disk).is_reconciled) &&
+           !disk_queue_.Contains(disk) && context_.CheckCallable(disk).ok();
+  };
+  if (std::ranges::none_of(context_.GetServers().GetServer(server).disks, is_due)) {
+    co_return absl::OkStatus();
   }
-  const bool is_due = !context_.GetServers().GetDisk(disk).is_reconciled ||
-                      context_.GetTime() >= next_audit_times_[disk];
-  if (is_due && context_.GetCatalog().GetDisk(disk).is_reachable && context_.AllowsChanges()) {
-    next_audit_times_[disk] = context_.GetTime() + context_.runtime.AddJitter(interval);
-    queue_.Schedule(disk);
+  const Baseline baseline = GetBaseline(server);
+  CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
+                      co_await FetchDigests(server));
+  std::vector<DiskIndex> disks;
+  std::ranges::copy_if(context_.GetServers().GetServer(server).disks, std::back_inserter(disks),
+                       is_due);
+  audits_[server].is_due = false;
+  TaskGroup tasks(context_.runtime);
+  for (const DiskIndex disk : disks) {
+    const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
+    if (report != nullptr && MatchesDigest(disk, *report)) {
+      tasks.Spawn(ReconcileMatchingDisk(disk, baseline, *report));
+    } else {
+      disk_queue_.Schedule(disk);
+    }
+    if (!co_await context_.EndStep()) break;
   }
+  co_await tasks.Join();
+  co_return absl::OkStatus();
+}
+
+Task<> InventoryReconciler::ReconcileMatchingDisk(DiskIndex disk, Baseline baseline,
+                                                  proto::DiskRegistration report) {
+  if (!context_.IsActive()) co_return;
+  absl::Status status = co_await CompareUnsealedReplicas(disk, std::move(report));
+  if (status.ok()) status = co_await MarkReconciled(disk, baseline);
+  if (!status.ok()) disk_queue_.Schedule(disk);
 }
 
 Task<absl::Status> InventoryReconciler::ReconcileDisk(DiskIndex disk) {
   if (!context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
-  const uint32_t epoch = context_.GetState().GetEpoch();
-  proto::ClusterCommand command;
-  command.mutable_mark_disk_reconciled()->set_disk_id(context_.GetDiskId(disk));
-  command.mutable_mark_disk_reconciled()->set_registration_log_index(
-      context_.GetServers().GetServerOfDisk(disk).registration_log_index);
-
-  CO_ASSIGN_OR_RETURN(const proto::DiskRegistration report, co_await FetchDigest(disk));
-  if (MatchesDigest(disk, report)) {
-    Differences differences;
-    for (const ChunkId id : report.unsealed_chunk_ids()) CompareReplica(disk, id, 0, differences);
-    CO_RETURN_IF_ERROR(co_await ResolveDifferences(disk, std::move(differences)));
+  const ServerIndex server = context_.GetServers().GetDisk(disk).server_index;
+  const Baseline baseline = GetBaseline(server);
+  CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
+                      co_await FetchDigests(server));
+  const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
+  if (report == nullptr) co_return absl::AbortedError("the server no longer reports the disk");
+  if (MatchesDigest(disk, *report)) {
+    CO_RETURN_IF_ERROR(co_await CompareUnsealedReplicas(disk, *report));
   } else {
     CO_RETURN_IF_ERROR(co_await CompareListing(disk));
   }
-  if (context_.GetServers().GetDisk(disk).is_reconciled) co_return absl::OkStatus();
-  if (context_.GetState().GetEpoch() != epoch) co_return absl::AbortedError("the epoch changed");
-
-  // Unlike the digest, a stamped request shows that the server obeys this leader, and it lets the
-  // server recognize a later rollback of the masters.
-  CO_RETURN_IF_ERROR(co_await context_.SendStamp(disk));
-  co_return (co_await context_.Propose(std::move(command))).status();
+  co_return co_await MarkReconciled(disk, baseline);
 }
 
-Task<absl::StatusOr<proto::DiskRegistration>> InventoryReconciler::FetchDigest(DiskIndex disk) {
-  const ServerIndex server_index = context_.GetServers().GetDisk(disk).server_index;
+InventoryReconciler::Baseline InventoryReconciler::GetBaseline(ServerIndex server) const {
+  return {context_.GetServers().GetServer(server).registration_log_index,
+          context_.GetState().GetEpoch()};
+}
+
+Task<absl::StatusOr<proto::GetRegistrationResponse>> InventoryReconciler::FetchDigests(
+    ServerIndex server_index) {
   CO_ASSIGN_OR_RETURN(
-      const proto::GetRegistrationResponse registration,
+      proto::GetRegistrationResponse registration,
       co_await context_.CallAddress(
           kGetRegistrationMethod, context_.GetServers().GetServer(server_index).address,
           proto::GetRegistrationRequest(), LeaderContext::kDefaultTimeout, server_index));
   const ServerRecord& server = context_.GetServers().GetServer(server_index);
-  const auto report = std::ranges::find(registration.disks(), context_.GetDiskId(disk),
-                                        &proto::DiskRegistration::disk_id);
-  if (!rollback_detector_.CheckStamp(registration) || registration.boot_id() != server.boot_id ||
-      report == registration.disks().end()) {
+  if (!rollback_detector_.CheckStamp(registration) || registration.boot_id() != server.boot_id) {
     co_return absl::AbortedError("the registration is out of date: server=" + server.name);
   }
-  co_return *report;
+  co_return registration;
+}
+
+Task<absl::Status> InventoryReconciler::CompareUnsealedReplicas(DiskIndex disk,
+                                                                proto::DiskRegistration report) {
+  Differences differences;
+  for (const ChunkId id : report.unsealed_chunk_ids()) CompareReplica(disk, id, 0, differences);
+  co_return co_await ResolveDifferences(disk, std::move(differences));
+}
+
+Task<absl::Status> InventoryReconciler::MarkReconciled(DiskIndex disk, Baseline baseline) {
+  if (context_.GetServers().GetDisk(disk).is_reconciled) co_return absl::OkStatus();
+  if (context_.GetState().GetEpoch() != baseline.epoch) {
+    co_return absl::AbortedError("the epoch changed");
+  }
+  // Unlike the digest, a stamped request shows that the server obeys this leader, and it lets the
+  // server recognize a later rollback of the masters.
+  CO_RETURN_IF_ERROR(co_await context_.SendStamp(disk));
+  proto::ClusterCommand command;
+  command.mutable_mark_disk_reconciled()->set_disk_id(context_.GetDiskId(disk));
+  command.mutable_mark_disk_reconciled()->set_registration_log_index(
+      baseline.registration_log_index);
+  co_return (co_await context_.Propose(std::move(command))).status();
 }
 
 bool InventoryReconciler::MatchesDigest(DiskIndex disk,

@@ -8,8 +8,8 @@
 
 namespace rackfs {
 
-// Compares each disk with the chunk table: after every registration, and periodically. It pulls a
-// listing only if the digests differ.
+// Compares each disk with the chunk table: after every registration, and periodically. One request
+// fetches the digests of all disks of a server, and a listing is pulled only if a digest differs.
 //
 // A listing may be older than a change of the table, so it only yields suspicions. A replica is
 // marked after the disk has answered a fresh request about it, and the state machine decides
@@ -22,14 +22,34 @@ class InventoryReconciler {
   // Schedules the comparison at once if the disk is not reconciled, and otherwise the periodic one.
   void ExamineDisk(DiskIndex disk);
 
+  // True if the comparison of `disk` is delayed only by those of other disks.
+  bool IsWaiting(DiskIndex disk) const;
+
  private:
   struct Differences {
     std::vector<ChunkId> suspect_chunk_ids;
     std::vector<ChunkId> unlisted_chunk_ids;
   };
 
+  // The registration and the epoch that were current before a digest was requested.
+  struct Baseline {
+    LogIndex registration_log_index = 0;
+    uint32_t epoch = 0;
+  };
+
+  struct Audit {
+    TimePoint next_time;
+    bool is_due = false;
+  };
+
+  // Reconciles the disks whose digests match, and passes the others to `disk_queue_`.
+  Task<absl::Status> ReconcileServer(ServerIndex server);
+  Task<> ReconcileMatchingDisk(DiskIndex disk, Baseline baseline, proto::DiskRegistration report);
   Task<absl::Status> ReconcileDisk(DiskIndex disk);
-  Task<absl::StatusOr<proto::DiskRegistration>> FetchDigest(DiskIndex disk);
+  Baseline GetBaseline(ServerIndex server) const;
+  Task<absl::StatusOr<proto::GetRegistrationResponse>> FetchDigests(ServerIndex server);
+  Task<absl::Status> CompareUnsealedReplicas(DiskIndex disk, proto::DiskRegistration report);
+  Task<absl::Status> MarkReconciled(DiskIndex disk, Baseline baseline);
   bool MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report) const;
   Task<absl::Status> CompareListing(DiskIndex disk);
   // Compares the entries of `page` from `start_index` up to `end_index`, which it excludes.
@@ -48,8 +68,11 @@ class InventoryReconciler {
   ReplicaChecker& checker_;
   // Serializes the comparison of pages, so that concurrent listings share one duty cycle.
   Semaphore page_mutex_;
-  std::vector<TimePoint> next_audit_times_;
-  WorkQueue<DiskIndex> queue_;
+  // Indexed by ServerIndex.
+  std::vector<Audit> audits_;
+  WorkQueue<ServerIndex> server_queue_;
+  // The disks that need a listing or whose comparison has failed. They do not delay the others.
+  WorkQueue<DiskIndex> disk_queue_;
 };
 
 }  // namespace rackfs

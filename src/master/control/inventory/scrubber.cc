@@ -8,7 +8,6 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxConcurrentBatches = 4096;
 constexpr size_t kMaxBatchSize = 256;
 constexpr int kBatchesPerPollInterval = 3;
 constexpr size_t kMaxUrgentCount = 256;
@@ -58,13 +57,14 @@ Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const Bandwi
       checker_(checker),
       budget_(budget),
       repair_queue_(repair_queue),
-      queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return ScrubDisk(disk); }) {}
+      queue_(context, GetMaxBatchCount(), [this](DiskIndex disk) { return ScrubDisk(disk); }) {}
 
 void Scrubber::AddDisk(DiskIndex disk) {
   while (disks_.size() <= disk) {
     queue_.Schedule(disks_.size(),
                     Duration(context_.runtime.GetRandomBelow(GetPollInterval().count())));
     disks_.push_back(LoadHistory(disks_.size()));
+    queue_.SetMaxRunningCount(GetMaxBatchCount());
   }
 }
 
@@ -387,12 +387,20 @@ uint64_t Scrubber::GetReadRate(DiskIndex disk) const {
       GetPassSeconds(disk);
   // Batches read faster than the mean, so that a pass can catch up and the disks can take turns
   // with the bounded number of requests.
-  const double speedup =
-      std::max(2.0, 1.2 * static_cast<double>(disks_.size()) / kMaxConcurrentBatches);
+  const double speedup = std::max(
+      2.0, 1.2 * static_cast<double>(disks_.size()) / static_cast<double>(GetMaxBatchCount()));
   const auto bandwidth =
       static_cast<double>(context_.GetCatalog().GetBandwidths(disk).disk_bandwidth);
   const double rate = std::clamp(mean_rate * speedup, kMinReadFraction * bandwidth, bandwidth);
   return static_cast<uint64_t>(rate * GetPolicyFraction()) + 1;
+}
+
+size_t Scrubber::GetMaxBatchCount() const {
+  // The batches of a server share one connection. Half of the connections remain for repair.
+  const size_t connection_count = std::max<size_t>(context_.settings.max_connection_count / 2, 1);
+  return context_.GetServers().GetServerCount() <= connection_count
+             ? std::max<size_t>(disks_.size(), 1)
+             : connection_count;
 }
 
 Duration Scrubber::GetMaxPollInterval() const {

@@ -100,6 +100,8 @@ class Scrubber {
   double GetPassSeconds(DiskIndex disk) const;
   double GetPolicyFraction() const;
   uint64_t GetReadRate(DiskIndex disk) const;
+  // The limit of concurrent verification requests.
+  size_t GetMaxBatchCount() const;
   Duration GetMaxPollInterval() const;
   Duration GetPollInterval() const;
 

@@ -195,12 +195,12 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   }
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
   for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
-  server.is_settled =
-      server.is_live && !server.heartbeat->has_findings() &&
-      MatchesRegistration(context_.GetServers(), server_index, *server.heartbeat) &&
-      std::ranges::all_of(record.disks, [&](DiskIndex disk_index) {
-        return context_.GetCatalog().GetDisk(disk_index).condition == DiskCondition::kHealthy;
-      });
+  server.is_settled = server.is_live && !server.heartbeat->has_findings() &&
+                      MatchesRegistration(context_.GetServers(), server_index, *server.heartbeat) &&
+                      std::ranges::all_of(record.disks, [&](DiskIndex disk_index) {
+                        const DiskView& view = context_.GetCatalog().GetDisk(disk_index);
+                        return view.condition == DiskCondition::kHealthy || view.is_reconciling;
+                      });
 }
 
 bool ServerMonitor::IsHeard(ServerIndex server_index) const {
@@ -255,8 +255,10 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   view.is_reconciling = is_working && !disk.is_reconciled;
 
   // This drain is not logged, so it ends soon after the disk works again.
-  const bool is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
-                          context_.AllowsChanges() && !IsInMaintenance(record);
+  std::optional<bool> is_failing = view.is_reachable && view.condition != DiskCondition::kHealthy &&
+                                   context_.AllowsChanges() && !IsInMaintenance(record);
+  // After a mass restart, the backlog of the leader would otherwise drain working disks.
+  if (view.is_reconciling && callbacks_.is_reconciliation_waiting(disk_index)) is_failing.reset();
   const bool is_unreliable = can_drain_unreliable_servers_ && !IsInMaintenance(record) &&
                              context_.liveness.GetUnreliableServers().contains(disk.server_index);
   // A disk that works at the moment stays in service if writes need its rack.
@@ -304,15 +306,17 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
   }
 }
 
-bool ServerMonitor::TrackFailure(DiskIndex disk_index, bool is_failing,
+bool ServerMonitor::TrackFailure(DiskIndex disk_index, std::optional<bool> is_failing,
                                  const proto::DiskHealth* health) {
   DiskTimes& times = disk_times_[disk_index];
   const Duration elapsed_time =
       context_.GetTime() - std::exchange(times.refresh_time, context_.GetTime());
-  const Duration change =
-      std::exchange(times.is_failing, is_failing) ? elapsed_time : -elapsed_time;
+  Duration change{};
+  if (times.is_failing) change = *times.is_failing ? elapsed_time : -elapsed_time;
+  times.is_failing = is_failing;
   Duration reported_balance{};
-  if (is_failing && health != nullptr) reported_balance = health->failing_balance_seconds() * 1s;
+  if (is_failing == true && health != nullptr)
+    reported_balance = health->failing_balance_seconds() * 1s;
   times.failing_balance = std::min(std::max(times.failing_balance + change, reported_balance),
                                    context_.settings.GetMaxFailingBalance());
   return times.failing_balance > context_.settings.GetFailureTimeout();

@@ -22,6 +22,8 @@ class ServerMonitor {
     // healthy disk is refreshed only when LivenessMonitor::GetHeartbeat() or its record changes.
     std::function<void(DiskIndex)> on_disk_refreshed;
     std::function<void(ServerIndex)> on_findings;
+    // True if the reconciliation of the disk waits for those of other disks.
+    std::function<bool(DiskIndex)> is_reconciliation_waiting;
   };
 
   // Servers that fail together are declared dead within this time: the default interval of their
@@ -58,7 +60,7 @@ class ServerMonitor {
     // Heartbeats of the registered boot are arriving, and its stamp is consistent.
     bool is_reachable = false;
     bool is_live = false;
-    // The server is live, has no findings, and all its disks are healthy.
+    // The server is live, has no findings, and all its disks are healthy or being reconciled.
     bool is_settled = false;
     // Set while heartbeats arrive from a boot that has not been registered.
     std::optional<TimePoint> replaced_since;
@@ -71,7 +73,7 @@ class ServerMonitor {
     Duration failing_balance{};
     // The time and the result of the previous refresh.
     TimePoint refresh_time;
-    bool is_failing = false;
+    std::optional<bool> is_failing;
     std::optional<TimePoint> dead_since;
   };
 
@@ -89,8 +91,10 @@ class ServerMonitor {
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server);
   // Returns true if the disk has been failing for most of the time, for the failure timeout or
-  // more. The chunkserver's `health`, if set, covers the time before this term.
-  bool TrackFailure(DiskIndex disk_index, bool is_failing, const proto::DiskHealth* health);
+  // more. The chunkserver's `health`, if set, covers the time before this term. While
+  // `is_failing` is nullopt, the time counts neither for nor against the disk.
+  bool TrackFailure(DiskIndex disk_index, std::optional<bool> is_failing,
+                    const proto::DiskHealth* health);
   DiskCondition GetCondition(DiskIndex disk_index, bool is_working);
   bool IsFailingRequests(ServerIndex server_index);
   Duration GetConfirmedSilence(ServerIndex server_index) const;

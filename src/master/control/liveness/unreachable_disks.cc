@@ -15,6 +15,9 @@ namespace {
 // detection of a silent server, so that its next chunk avoids that rack.
 constexpr Duration kLateHeartbeatAge = 400ms;
 
+// Each placement searches the late disks, so their number is limited to this or to two mean racks.
+constexpr size_t kMinLateDiskLimit = 512;
+
 }  // namespace
 
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count) {
@@ -53,14 +56,23 @@ DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_co
   return disks;
 }
 
-DiskList FindDisksWithLateHeartbeats(const LeaderContext& context, size_t max_count) {
-  const std::vector<DiskIndex>& writable_disks = context.GetCatalog().GetWritableDisks();
+DiskList FindDisksWithLateHeartbeats(const LeaderContext& context) {
+  const ServerTable& servers = context.GetServers();
+  const DiskCatalog& catalog = context.GetCatalog();
+  const size_t writable_count = catalog.GetWritableDisks().size();
+  const size_t disks_per_rack =
+      writable_count / std::max<size_t>(catalog.GetWritableRacks().size(), 1);
+  const size_t max_count =
+      std::min(std::max(kMinLateDiskLimit, 2 * disks_per_rack), writable_count / 3);
   DiskList disks;
-  for (const DiskIndex disk : writable_disks) {
-    const ServerIndex server = context.GetServers().GetDisk(disk).server_index;
-    if (context.liveness.GetLocalSilence(server) >= kLateHeartbeatAge) disks.push_back(disk);
+  for (ServerIndex server = 0; server < servers.GetServerCount(); ++server) {
+    if (context.liveness.GetLocalSilence(server) < kLateHeartbeatAge) continue;
+    for (const DiskIndex disk : servers.GetServer(server).disks) {
+      if (disk < catalog.GetDiskCount() && catalog.GetDisk(disk).IsWritable())
+        disks.push_back(disk);
+    }
+    if (disks.size() > max_count) return {};
   }
-  if (disks.size() > std::min(max_count, writable_disks.size() / 3)) disks.clear();
   return disks;
 }
 

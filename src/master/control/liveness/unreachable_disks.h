@@ -9,8 +9,8 @@ namespace rackfs {
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count);
 
 // Returns the writable disks whose servers have missed a heartbeat but are not suspect yet.
-// Returns none if they exceed `max_count` or a third of the disks, which suggests that the leader's
-// own link is at fault.
-DiskList FindDisksWithLateHeartbeats(const LeaderContext& context, size_t max_count);
+// Returns none if they exceed about two racks or a third of the disks, which suggests that the
+// leader's own link is at fault.
+DiskList FindDisksWithLateHeartbeats(const LeaderContext& context);
 
 }  // namespace rackfs

@@ -1,0 +1,56 @@
+// Restarts of more chunkservers than the leader reconciles at one time.
+#include "metadata/metadata_state.h"
+#include "simulation/harness/control_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class MassRestartTest : public ControlTest {
+ protected:
+  // Returns the time from a restart of all chunkservers until all disks are online.
+  Duration RestartChunkservers(Duration one_way_latency) {
+    GetWorld().GetNetwork().GetConditions().min_latency = one_way_latency;
+    GetWorld().GetNetwork().GetConditions().max_latency = one_way_latency;
+    const TimePoint start_time = GetWorld().GetTime();
+    CutPower(SelectNodes());
+    StartNodes(SelectNodes());
+    const auto count_reconciled_disks = [&] {
+      const ServerTable& servers =
+          cluster_->FindLeader()->master->GetState()->GetClusterState().GetServers();
+      size_t count = 0;
+      for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk) {
+        count += servers.GetDisk(disk).is_reconciled ? 1 : 0;
+      }
+      return count;
+    };
+    const size_t disk_count = SelectNodes().size() * options_.disks_per_chunkserver;
+    EXPECT_TRUE(GetWorld().RunUntil([&] { return count_reconciled_disks() < disk_count; }, 10s));
+    while (count_reconciled_disks() < disk_count && GetWorld().GetTime() < start_time + 5min) {
+      GetWorld().RunFor(100ms);
+    }
+    return GetWorld().GetTime() - start_time;
+  }
+};
+
+TEST_F(MassRestartTest, WaitForTheReconciliationStartsNoCopy) {
+  options_.chunkservers_per_rack = 20;
+  options_.master.control.max_reconciliation_count = 1;
+  options_.master.control.scrub_period = 7 * 24h;
+  StartCluster(40);
+  const std::set<std::string> replicas = ListReplicas(SelectNodes());
+  ASSERT_GT(RestartChunkservers(150ms), options_.master.control.GetFailureTimeout() + 15s);
+  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+}
+
+TEST_F(MassRestartTest, DisksOfAServerAreReconciledConcurrently) {
+  options_.chunkservers_per_rack = 1;
+  options_.disks_per_chunkserver = 36;
+  options_.master.control.max_reconciliation_count = 1;
+  StartCluster(4);
+  // Three round trips for each disk would take 54 s.
+  EXPECT_LT(RestartChunkservers(50ms), 5s);
+  ExpectFullRedundancy();
+}
+
+}  // namespace
+}  // namespace rackfs
