@@ -29,8 +29,18 @@ The alternatives were rejected by calculation, and not built.
   Holding all inputs of a slice, 4 MiB, also lets a spare member replace a failed one without repeating the other fetches.
 - **Decoders are listed as replicas.** Clients need no change. A reply holds what was decoded in 250 ms, because 4 MiB would take 9 s and a client's call ends after 5 s.
 - **Tokens omit the other members' CRCs.** They are signed but readable, and the CRC of a chunk of up to four bytes reveals it.
-- **Narrow stripes are encoded at once and merged later.** Almost all remaining risk is in chunks without parity.
+- **Narrow stripes are encoded after five minutes and merged later.** Almost all remaining risk is in chunks without parity. The first version merged in every pass, which
+  encodes each chunk of a slow writer 16 times on average. Merges now have an allowance of two members for each new one.
+- **A degraded read is client traffic.** It first used the background caps of hosts and disks, but no leader reserved its rate on the rack uplinks. Asking the leader would
+  make reads depend on it, and limit them to 0.4 MB/s. The decoder now signs a token for each member and reads like a client of the same team.
+- **A reader asks for decoders before it reports a loss.** Listing them in every lookup would add kilobytes to each token, and hedged reads would use them.
+- **A rebuild does not wait for the dead timeout.** With two absent members no read can be checked, so five minutes of waiting were five minutes of failed reads.
+- **The leader counts pages, not chunks.** Scanning 150 million chunks in each pass takes about a minute of the event loop, and its result is too old for
+  `wait-healthy --encoded`. A set of all chunks without parity would take over a gigabyte after an upgrade. Counts for pages of 512 slots take 12 MB.
+- **Client load limits the number of jobs, not their rate.** A slow job reads 64 streams in pieces so small that seeks dominate.
+- **A nearly full cluster removes stripes instead of replacing them.** A replacement takes space and 20 minutes before it frees any. Removing whenever the vacant
+  bytes exceed the free space was rejected: a large purge in a cluster that is 80% full would strip most data of its parity for days.
 
 ## Why it is off
 
-`parity.interval` enables it. [The design](../docs/design/parity.md#limits) lists what is missing. Its cost to the main job has not been measured.
+`parity.enable` enables it. [The design](../docs/design/parity.md#limits) lists what is missing. Its cost to the main job has not been measured.

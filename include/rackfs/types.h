@@ -370,9 +370,13 @@ struct FileCheck {
   std::vector<ReplicaProblem> problems;
   // Ranges whose good replicas are in one or two racks.
   std::vector<FileRange> under_replicated_ranges;
-  // Ranges without a good replica: those that have an unreachable one, and the others.
+  // Ranges without a good replica that parity can rebuild.
+  std::vector<FileRange> recoverable_ranges;
+  // The other ranges without one: those that an unreachable server may restore, and the rest.
   std::vector<FileRange> unavailable_ranges;
   std::vector<FileRange> lost_ranges;
+  // The stored bytes of `file` that only their replicas protect.
+  uint64_t bytes_without_parity = 0;
 };
 
 // In file bytes, which is a third of the raw space.

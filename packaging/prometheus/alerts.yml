@@ -5,12 +5,34 @@ groups:
     rules:
       - alert: RackfsChunksUnavailable
         expr: |
-          max by (job) ((rackfs_cluster_lost_chunks > 0 or rackfs_cluster_assured_racks == 0)
+          max by (job) ((rackfs_cluster_lost_chunks > 0 or rackfs_cluster_unavailable_chunks > 0
+              or (rackfs_cluster_assured_racks == 0 unless rackfs_cluster_recoverable_chunks > 0))
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Chunks have no good replica on a live server. Run `rackfs fsck`.
+
+      - alert: RackfsChunksOnlyInParity
+        expr: |
+          max by (job) ((rackfs_cluster_recoverable_chunks > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Chunks have lost all replicas, and are being decoded. Stop all maintenance.
+
+      # New data always waits for its parity, so only a large and lasting backlog counts.
+      - alert: RackfsParityBehind
+        expr: |
+          max by (job) ((rackfs_cluster_bytes_without_parity > 0.05 * rackfs_cluster_bytes_with_parity)
+            and delta(rackfs_cluster_bytes_without_parity[1h]) >= 0
+            and rackfs_cluster_parity_active == 1
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of the data has no parity, and that has not decreased for 2 hours.
 
       - alert: RackfsChunksInOneRack
         expr: |

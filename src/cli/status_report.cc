@@ -141,6 +141,26 @@ std::string FormatRepair(const proto::ClusterStatus& status) {
                          FormatSeconds(repair.estimated_seconds()));
 }
 
+std::string FormatParityCoverage(const proto::ClusterStatus::Parity& parity) {
+  if (!parity.has_bytes_without_parity()) return "still being counted";
+  return absl::StrFormat(
+      "%s without parity, %s in %s, %s overhead", FormatSize(parity.bytes_without_parity()),
+      FormatSize(parity.bytes_with_parity()), FormatCount(parity.stripes(), "stripe"),
+      FormatSize(parity.overhead_bytes()));
+}
+
+// The result is empty if there is nothing to state yet.
+std::string FormatParityPromise(const proto::ClusterStatus::Parity& parity) {
+  std::vector<std::string> parts;
+  if (parity.has_tolerated_server_failures()) {
+    parts.push_back("encoded data survives the loss of any " +
+                    FormatCount(parity.tolerated_server_failures(), "server"));
+  }
+  if (!parity.inactive_reason().empty())
+    parts.push_back("not encoding: " + parity.inactive_reason());
+  return absl::StrJoin(parts, "; ");
+}
+
 std::string FormatScrub(const proto::ClusterStatus::Scrub& scrub) {
   return absl::StrFormat("all data verified within %s (period %s), %s found",
                          FormatSeconds(scrub.oldest_unverified_age_seconds()),
@@ -237,6 +257,11 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
            "fsck`.";
   }
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  if (chunks.recoverable() > 0 && chunks.unavailable() == 0) {
+    return absl::StrFormat(
+        "DATA IS AT RISK: only parity holds %s. Reads decode them until they are rebuilt.",
+        FormatCount(chunks.recoverable(), "chunk"));
+  }
   if (CountKnownMissingRacks(chunks) == kStandardRedundancy.GetCopyCount()) {
     return absl::StrFormat(
         "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
@@ -334,11 +359,18 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   add_line("Feature level", FormatFeatureLevel(GetFeatureLevel(status)));
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
   add_line("Chunks",
-           absl::StrFormat("%d total, %d under-replicated, %s unavailable, %d lost", chunks.total(),
-                           chunks.under_replicated(),
-                           HasAmbiguousChunkCounts(status) ? "an unknown number"
-                                                           : absl::StrCat(chunks.unavailable()),
-                           chunks.lost()));
+           absl::StrFormat(
+               "%d total, %d under-replicated, %s%s unavailable, %d lost", chunks.total(),
+               chunks.under_replicated(),
+               chunks.recoverable() > 0 ? absl::StrCat(chunks.recoverable(), " recoverable, ") : "",
+               HasAmbiguousChunkCounts(status) ? "an unknown number"
+                                               : absl::StrCat(chunks.unavailable()),
+               chunks.lost()));
+  if (status.has_parity()) {
+    add_line("Parity", FormatParityCoverage(status.parity()));
+    if (const std::string text = FormatParityPromise(status.parity()); !text.empty())
+      add_line("", text);
+  }
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   for (int index = 0; index < status.blocked_deletions_size(); ++index) {
@@ -373,8 +405,11 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status) {
                                       status.is_awaiting_server_quorum()
                                   ? 0
                                   : CountAssuredRacks(status.chunks());
+  const bool is_decodable = status.chunks().recoverable() > 0 &&
+                            status.chunks().unavailable() == 0 && status.freeze_reason().empty() &&
+                            !status.is_awaiting_server_quorum();
   Json report = {{"safety",
-                  {{"is_all_data_readable", rack_count > 0},
+                  {{"is_all_data_readable", rack_count > 0 || is_decodable},
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
                    {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));

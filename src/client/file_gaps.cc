@@ -62,7 +62,8 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
       const FileRange range = {extent.file_offset(), extent.extent().length()};
       if (extent.extent().chunk_id() == 0) AppendRange(range, gaps.holes);
       ReplicaPresence presence = ReplicaPresence::kPresent;
-      if (IsExtentLost(extent)) {
+      if (IsExtentLost(extent) &&
+          extent.parity_state() != proto::LocatedExtent::PARITY_STATE_DECODABLE) {
         presence = co_await CheckSuspectReplicas(
             context, std::make_shared<proto::LocatedExtent>(extent), unanswered_disk_ids);
       }

@@ -1,6 +1,7 @@
 // The operations of ClientCore that examine a file without transferring its data.
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "client/client_core.h"
@@ -9,6 +10,7 @@
 #include "client/read/extent_reader.h"
 #include "common/crc32c.h"
 #include "metadata/cluster/redundancy_policy.h"
+#include "protocol/block_checksums.h"
 
 namespace rackfs {
 namespace {
@@ -257,9 +259,66 @@ void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& p
   problems.push_back(problem);
 }
 
-void AddPartCheck(const ExtentPart& part, const PartCheck& result, FileCheck& check) {
-  ClassifyRanges(part, result.problems, check);
+// Adds `range`, which has no good replica, to a list of `check`: `fallback` unless parity helps.
+// With `reader`, only bytes that have been decoded count as recoverable.
+Task<> ClassifyByParity(const proto::LocatedExtent& extent, FileRange range, ExtentReader* reader,
+                        std::vector<FileRange>& fallback, FileCheck& check) {
+  if (reader == nullptr) {
+    const proto::LocatedExtent::ParityState state = extent.parity_state();
+    if (state == proto::LocatedExtent::PARITY_STATE_DECODABLE ||
+        state == proto::LocatedExtent::PARITY_STATE_REBUILDABLE) {
+      AppendRange(range, check.recoverable_ranges);
+    } else {
+      const bool may_return = state == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE;
+      AppendRange(range, may_return ? check.unavailable_ranges : fallback);
+    }
+    co_return;
+  }
+  for (uint64_t offset = range.offset, end = offset + range.length; offset < end;) {
+    const auto result = co_await reader->ReadRange(offset, std::min(kFrameBytes, end - offset));
+    if (!result.data.empty()) AppendRange({offset, result.data.size()}, check.recoverable_ranges);
+    offset += result.data.size();
+    if (result.status.ok()) continue;
+    const bool is_lost = absl::IsDataLoss(result.status);
+    const uint64_t chunk_offset = extent.extent().chunk_offset() + offset - extent.file_offset();
+    const uint64_t length = is_lost ? GetBlockLength(chunk_offset, end - offset) : end - offset;
+    AppendRange({offset, length}, is_lost ? fallback : check.unavailable_ranges);
+    offset += length;
+  }
+}
+
+// The arguments must outlive the task.
+Task<> AddPartCheck(ClientContext& context, const ExtentCache& extents, const ExtentPart& part,
+                    const PartCheck& result, bool verify_data, FileCheck& check) {
   for (const ReplicaProblem& problem : result.problems) AppendProblem(problem, check.problems);
+  const proto::LocatedExtent::ParityState state = part.extent->parity_state();
+  if (state == proto::LocatedExtent::PARITY_STATE_NONE) {
+    if (part.extent->extent().chunk_id() != 0) check.bytes_without_parity += part.range.length;
+    ClassifyRanges(part, result.problems, check);
+    co_return;
+  }
+  FileCheck replica_check;
+  ClassifyRanges(part, result.problems, replica_check);
+  for (const FileRange& range : replica_check.under_replicated_ranges)
+    AppendRange(range, check.under_replicated_ranges);
+  std::map<uint64_t, std::pair<FileRange, std::vector<FileRange>*>> unreadable_ranges;
+  for (const auto list : {&FileCheck::unavailable_ranges, &FileCheck::lost_ranges}) {
+    for (const FileRange& range : replica_check.*list)
+      unreadable_ranges[range.offset] = {range, &(check.*list)};
+  }
+  if (unreadable_ranges.empty()) co_return;
+  // Its own cache keeps decoders out of the replica lists of `extents`.
+  ExtentReader reader(
+      context,
+      std::make_shared<ExtentCache>(context, extents.GetReference(), extents.GetFileInfo(),
+                                    /*include_replica_details=*/false),
+      part.range.offset + part.range.length);
+  const bool decodes = state == proto::LocatedExtent::PARITY_STATE_UNEXAMINED ||
+                       (verify_data && state == proto::LocatedExtent::PARITY_STATE_DECODABLE);
+  for (const auto& [offset, entry] : unreadable_ranges) {
+    co_await ClassifyByParity(*part.extent, entry.first, decodes ? &reader : nullptr, *entry.second,
+                              check);
+  }
 }
 
 }  // namespace
@@ -369,7 +428,9 @@ Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions op
       if (!deadline) deadline = context_->GetDeadline();
       if (!error.ok() && !co_await backoff.WaitForRetry(context_->runtime, error, *deadline)) {
         for (size_t index = 0; index < parts.size(); ++index) {
-          if (results[index].missing_answer.ok()) AddPartCheck(parts[index], results[index], check);
+          if (!results[index].missing_answer.ok()) continue;
+          co_await AddPartCheck(*context_, *extents, parts[index], results[index],
+                                options.verify_data, check);
         }
         co_return MakeTimeoutError(context_->config.timeout,
                                    AddContext(error, "a replica could not be verified"));
@@ -381,7 +442,8 @@ Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions op
     had_reportable_attempt = false;
     deadline.reset();
     for (size_t index = 0; index < parts.size(); ++index) {
-      AddPartCheck(parts[index], results[index], check);
+      co_await AddPartCheck(*context_, *extents, parts[index], results[index], options.verify_data,
+                            check);
     }
     // Verification is slow enough for tokens and locations to become stale.
     if (options.verify_data) extents->InvalidateExtent(parts.back().extent);

@@ -156,8 +156,7 @@ Task<absl::Status> Master::Start() {
   components_->expiry_manager.Start();
   components_->team_load.Start();
   components_->compactor.Start();
-  runtime_.Spawn(
-      MaintainParity(runtime_, components_->controller, options_.settings.parity_interval));
+  runtime_.Spawn(MaintainParity(runtime_, components_->controller, options_.settings));
   co_return absl::OkStatus();
 }
 

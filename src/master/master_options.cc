@@ -26,9 +26,10 @@ void MasterSettings::Register(SettingsRegistry& registry) {
                        "Least time between two searches for fragmented files and mostly "
                        "unreferenced chunks. A file is compacted only after being unchanged for "
                        "this long.");
+  registry.AddFlag("parity.enable", &enable_parity,
+                   "Add parity to sealed chunks. Existing parity is used either way");
   registry.AddDuration("parity.interval", &parity_interval,
-                       "Experimental. Least time between two searches for chunks without parity. "
-                       "By default, no parity is created.");
+                       "Longest time for which a sealed chunk waits for others to fill its stripe");
   control.Register(registry);
   paxos.Register(registry);
 }

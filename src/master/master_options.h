@@ -30,10 +30,10 @@ struct MasterSettings {
   Duration trash_lifetime = 3 * 24h;
   Duration staging_lifetime = 7 * 24h;
   Duration compaction_interval = 1min;
-  // Parity lets a chunk survive the loss of all its replicas. Zero, which creates no stripes, is
-  // the default until reports and full clusters account for parity; set it only in tests. See
-  // journal/parity.md.
-  Duration parity_interval{};
+  // Parity lets a chunk survive the loss of all its replicas. It is off until the whole test suite
+  // has passed with it; see journal/parity.md.
+  bool enable_parity = false;
+  Duration parity_interval = 5min;
   ControlSettings control;
   PaxosSettings paxos;
 

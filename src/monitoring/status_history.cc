@@ -30,6 +30,7 @@ nlohmann::ordered_json StatusHistory::GetSamples(int64_t after_unix_ms) const {
                        {"scrub", sample.traffic.scrub()},
                        {"under_replicated", sample.chunks.under_replicated()},
                        {"single_replica", sample.chunks.single_replica()},
+                       {"recoverable", sample.chunks.recoverable()},
                        {"unavailable", sample.chunks.unavailable()},
                        {"lost", sample.chunks.lost()},
                        {"scrub_age_seconds", sample.scrub.oldest_unverified_age_seconds()},

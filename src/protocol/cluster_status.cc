@@ -7,7 +7,8 @@
 namespace rackfs {
 
 uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks) {
-  if (chunks.unavailable() > 0 || chunks.lost() > 0) return kStandardRedundancy.GetCopyCount();
+  if (chunks.unavailable() > 0 || chunks.lost() > 0 || chunks.recoverable() > 0)
+    return kStandardRedundancy.GetCopyCount();
   if (chunks.single_replica() > 0) return kStandardRedundancy.GetCopyCount() - 1;
   return chunks.under_replicated() > 0 ? 1 : 0;
 }

@@ -8,6 +8,9 @@
 
 namespace rackfs {
 
+// The limit of LookupExtents.decoded_chunk_ids.
+inline constexpr size_t kMaxDecodedChunkCount = 16;
+
 inline size_t CountDataMembers(const proto::StripeLayout& layout) {
   const size_t member_count = layout.members_size();
   return member_count - std::min<size_t>(member_count, layout.parity_count());

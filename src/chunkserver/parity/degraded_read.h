@@ -7,6 +7,7 @@
 
 #include "chunkserver/server_context.h"
 #include "proto/parity.pb.h"
+#include "rpc/invocation.h"
 
 namespace rackfs {
 
@@ -14,12 +15,13 @@ namespace rackfs {
 std::optional<proto::StripeLayout> FindStripeToDecode(const proto::ChunkGrant& grant,
                                                       DiskId disk_id);
 
-// Returns a non-empty prefix of a range of the member `chunk_id`. Each block comes from a replica
-// of that member, or is decoded and checked against an extra member. Returns DataLoss if the
-// members lack the first block or contradict each other. `server` and `disk` must outlive the call.
+// Returns a non-empty prefix of a range of the member that `grant` names. Each block comes from a
+// replica of that member, or is decoded and checked against an extra member. All fetches are client
+// reads of the team of `context`. Returns DataLoss if the members lack the first block or
+// contradict each other. `server` and `disk` must outlive the call.
 Task<absl::StatusOr<BlockRange>> ReadDegradedRange(ServerContext& server, ServedDisk& disk,
-                                                   proto::StripeLayout stripe, ChunkId chunk_id,
-                                                   uint64_t offset, uint64_t length,
-                                                   TimePoint deadline);
+                                                   RequestContext context, proto::ChunkGrant grant,
+                                                   proto::StripeLayout stripe, uint64_t offset,
+                                                   uint64_t length);
 
 }  // namespace rackfs

@@ -103,14 +103,14 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
   std::ranges::sort(candidates, {},
                     [&](size_t index) { return std::pair(members_[index].is_failing, index); });
   const auto required_count =
-      static_cast<ptrdiff_t>(code_.GetDataCount() + (requires_extra_member_ ? 1 : 0));
+      static_cast<ptrdiff_t>(code_.GetDataCount() + (client_fetcher_ ? 1 : 0));
   absl::Status error = absl::DataLossError("too few members have sources");
   for (auto candidate = candidates.begin();;) {
     const ptrdiff_t missing_count =
         required_count - std::ranges::count_if(buffers, &std::optional<Buffer>::has_value);
     if (missing_count <= 0) break;
     if (const ptrdiff_t deficit = missing_count - (candidates.end() - candidate); deficit > 0) {
-      if (requires_extra_member_ && deficit == 1) {
+      if (client_fetcher_ && deficit == 1 && absl::IsDataLoss(error)) {
         error =
             absl::UnavailableError("no member is left for a check until the stripe is repaired");
       }
@@ -128,8 +128,8 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
 }
 
 Task<absl::StatusOr<Semaphore::Permit>> StripeReader::AcquireBuffers(uint64_t length) {
-  Semaphore::Permit permit =
-      co_await server_.stripe_buffers.Acquire(length * members_.size(), deadline_);
+  Semaphore& buffers = client_fetcher_ ? server_.degraded_read_buffers : server_.stripe_buffers;
+  Semaphore::Permit permit = co_await buffers.Acquire(length * members_.size(), deadline_);
   if (!permit) co_return absl::DeadlineExceededError("deadline passed before the stripe was read");
   co_return permit;
 }
@@ -158,11 +158,16 @@ Task<absl::StatusOr<Buffer>> StripeReader::FetchMember(size_t index, uint64_t of
                                                        uint64_t length) {
   if (length == 0) co_return Buffer();
   Member& member = members_[index];
+  if (client_fetcher_) {
+    absl::StatusOr<Buffer> data = co_await client_fetcher_(index, offset, length);
+    member.is_failing = !data.ok();
+    co_return data;
+  }
   CO_ASSIGN_OR_RETURN(const RateLimiter::Permit permit,
                       co_await limiter_.Acquire(EstimateWireBytes(length), deadline_));
   RepairSources sources(server_, disk_, member.chunk.chunk_id(), member.sources, limiter_,
                         deadline_);
-  if (!requires_extra_member_) sources.RequireCommittedChecksums(member.chunk);
+  sources.RequireCommittedChecksums(member.chunk);
   absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, length);
   member.is_failing = !data.ok();
   if (!data.ok()) co_return sources.ClassifyError(data.status());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -18,11 +19,15 @@ absl::Status ValidateStripeLayout(const proto::StripeLayout& layout);
 // its rate, the background caps of the server and ServerContext::stripe_buffers.
 //
 // Calls may overlap. They return DataLoss if the stored members do not suffice, and another error
-// if a repetition may succeed. A range is at most kBlockBytes long.
+// if a repetition may succeed.
 //
 // Lifetime: `server` and `disk` must outlive the reader, and it must outlive its calls.
 class StripeReader {
  public:
+  // Returns a whole range of the member at an index of the layout.
+  using MemberFetcher =
+      std::function<Task<absl::StatusOr<Buffer>>(size_t index, uint64_t offset, uint64_t length)>;
+
   struct Slice {
     // For each member, the part of the range that is within its length.
     std::vector<Buffer> members;
@@ -34,8 +39,9 @@ class StripeReader {
                uint64_t bytes_per_second, TimePoint deadline);
 
   // Makes DecodeRange() read one more member and compare it, so that each result is checked by
-  // itself. The CRCs of the layout are then not used.
-  void RequireExtraMember() { requires_extra_member_ = true; }
+  // itself. `fetcher` then reads the members, outside the rate and the background caps, and the
+  // CRCs of the layout are not used.
+  void DecodeForClient(MemberFetcher fetcher) { client_fetcher_ = std::move(fetcher); }
 
   void SetRate(uint64_t bytes_per_second);
   // Returns the length of a range that keeps the pacing smooth.
@@ -48,7 +54,7 @@ class StripeReader {
   Task<absl::StatusOr<Slice>> ReadSlice(uint64_t offset, uint64_t length);
 
   // Computes a range of the member `chunk_id` from as few others as possible. Without
-  // RequireExtraMember(), only the committed CRC of the whole member verifies the result.
+  // DecodeForClient(), only the committed CRC of the whole member verifies the result.
   Task<absl::StatusOr<Buffer>> DecodeRange(ChunkId chunk_id, uint64_t offset, uint64_t length);
 
  private:
@@ -72,7 +78,7 @@ class StripeReader {
   const TimePoint deadline_;
   RateLimiter limiter_;
   std::vector<Member> members_;
-  bool requires_extra_member_ = false;
+  MemberFetcher client_fetcher_;
 };
 
 }  // namespace rackfs

@@ -96,8 +96,8 @@ Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
                                                   const proto::ReadChunkRequest& request) {
   const ChunkId chunk_id = read.grant.chunk_id();
   if (auto stripe = FindStripeToDecode(read.grant, read.disk->id)) {
-    co_return co_await ReadDegradedRange(server, *read.disk, *std::move(stripe), chunk_id,
-                                         request.offset(), request.length(), context.deadline);
+    co_return co_await ReadDegradedRange(server, *read.disk, context, read.grant,
+                                         *std::move(stripe), request.offset(), request.length());
   }
   CO_ASSIGN_OR_RETURN(const auto replica, co_await read.disk->store.GetReplica(chunk_id));
   CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));

@@ -40,6 +40,7 @@ Json ConvertCheckToJson(const FileName& name, const FileCheck& check) {
           {"is_upload", name.is_upload},
           {"lost_ranges", ConvertRangesToJson(check.lost_ranges)},
           {"unavailable_ranges", ConvertRangesToJson(check.unavailable_ranges)},
+          {"recoverable_ranges", ConvertRangesToJson(check.recoverable_ranges)},
           {"under_replicated_ranges", ConvertRangesToJson(check.under_replicated_ranges)},
           {"problems", problems}};
 }
@@ -53,6 +54,7 @@ void PrintCheck(const std::string& path, const FileCheck& check) {
   };
   print_ranges(check.lost_ranges, "LOST");
   print_ranges(check.unavailable_ranges, "UNAVAILABLE");
+  print_ranges(check.recoverable_ranges, "recoverable from parity");
   print_ranges(check.under_replicated_ranges, "under-replicated");
   for (const ReplicaProblem& problem : check.problems) {
     PrintLine(absl::StrFormat("%s: %s: chunk %016x on %s: %s", path,
@@ -74,6 +76,7 @@ void RemoveReplacedReplicas(FileCheck& check) {
   std::erase_if(check.problems, [&](const ReplicaProblem& problem) {
     return problem.replica.state == "dead" &&
            !OverlapsAnyRange(problem.range, check.under_replicated_ranges) &&
+           !OverlapsAnyRange(problem.range, check.recoverable_ranges) &&
            !OverlapsAnyRange(problem.range, check.unavailable_ranges) &&
            !OverlapsAnyRange(problem.range, check.lost_ranges);
   });
@@ -96,9 +99,11 @@ class FsckReport {
     if (is_complete) {
       ++file_count_;
       total_bytes_ += check.file.size;
+      bytes_without_parity_ += check.bytes_without_parity;
     }
     lost_count_ += check.lost_ranges.empty() ? 0 : 1;
     unavailable_count_ += check.unavailable_ranges.empty() ? 0 : 1;
+    recoverable_count_ += check.recoverable_ranges.empty() ? 0 : 1;
     under_replicated_count_ += check.under_replicated_ranges.empty() ? 0 : 1;
     if (!is_json_) {
       PrintCheck(FormatFileName(name), check);
@@ -120,6 +125,8 @@ class FsckReport {
       PrintJson({{"is_complete", is_complete},
                  {"checked_files", file_count_},
                  {"checked_bytes", total_bytes_},
+                 {"bytes_without_parity", bytes_without_parity_},
+                 {"recoverable_files", recoverable_count_},
                  {"under_replicated_files", under_replicated_count_},
                  {"unavailable_files", unavailable_count_},
                  {"lost_files", lost_count_},
@@ -129,6 +136,9 @@ class FsckReport {
           absl::StrFormat("Checked %s (%s): %d under-replicated, %d unavailable, %d with lost data",
                           FormatCount(file_count_, "file"), FormatSize(total_bytes_),
                           under_replicated_count_, unavailable_count_, lost_count_));
+      PrintLine(absl::StrFormat("Parity: %s recoverable, %s without parity",
+                                FormatCount(recoverable_count_, "file"),
+                                FormatSize(bytes_without_parity_)));
     }
     if (lost_count_ + unavailable_count_ == 0) return absl::OkStatus();
     if (lost_count_ == 0) {
@@ -149,6 +159,8 @@ class FsckReport {
   uint64_t file_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t total_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t under_replicated_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t bytes_without_parity_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t recoverable_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t unavailable_count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t lost_count_ ABSL_GUARDED_BY(mutex_) = 0;
   Json affected_files_ ABSL_GUARDED_BY(mutex_) = Json::array();

@@ -17,9 +17,37 @@ constexpr Duration kDefaultStableDuration = 5s;
 // A period of health that began before the timeout may complete, unless a node is this silent.
 constexpr Duration kMaxObservationAge = 5s;
 
-absl::Status WaitUntilHealthy(Client& client, Duration stable_duration, Duration timeout,
-                              bool allows_write_outage) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+// Returns what keeps a sealed chunk from having parity, or nullopt if all have it.
+std::optional<std::string> FindMissingParity(const proto::ClusterStatus& status) {
+  if (!status.has_parity()) return "the leader runs a release without parity";
+  const proto::ClusterStatus::Parity& parity = status.parity();
+  if (parity.chunks_without_parity() == 0) {
+    if (!parity.is_counting()) return std::nullopt;
+    return "the leader is still counting the chunks";
+  }
+  return absl::StrFormat("found %s (%s) without parity%s",
+                         FormatCount(parity.chunks_without_parity(), "chunk"),
+                         FormatSize(parity.bytes_without_parity()),
+                         parity.inactive_reason().empty() ? "" : ": " + parity.inactive_reason());
+}
+
+absl::Status WaitUntilEncoded(Client& client, TimePoint deadline, Duration timeout) {
+  proto::GetClusterStatusRequest request;
+  request.set_starts_encoding(true);
+  while (true) {
+    ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, request).Get());
+    const std::optional<std::string> problem = FindMissingParity(status);
+    if (!problem) return absl::OkStatus();
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return absl::FailedPreconditionError(absl::StrFormat("the data is not encoded after %s: %s",
+                                                           FormatDuration(timeout), *problem));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+absl::Status WaitUntilHealthy(Client& client, Duration stable_duration, TimePoint deadline,
+                              Duration timeout, bool allows_write_outage) {
   std::optional<TimePoint> healthy_since;
   while (true) {
     const TimePoint request_time = std::chrono::steady_clock::now();
@@ -56,9 +84,13 @@ void AddWaitHealthyCommand(Command& root) {
       command.AddDurationOption("--for", "Time for which health must last (default 5s)");
   const auto& allows_write_outage = command.AddFlag(
       "--allow-write-outage", "Accept three writable racks, or under three masters");
+  const auto& requires_parity = command.AddFlag(
+      "--encoded", "First encode every sealed chunk, even if its stripe is not full");
   SetClientConfigAction(command, [&](const ClientConfig& config) -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
-    return WaitUntilHealthy(*client, stable_duration.value_or(kDefaultStableDuration),
+    const TimePoint deadline = std::chrono::steady_clock::now() + config.timeout;
+    if (requires_parity) RETURN_IF_ERROR(WaitUntilEncoded(*client, deadline, config.timeout));
+    return WaitUntilHealthy(*client, stable_duration.value_or(kDefaultStableDuration), deadline,
                             config.timeout, allows_write_outage);
   });
 }

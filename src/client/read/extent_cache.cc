@@ -4,6 +4,7 @@
 
 #include "client/posix_attributes.h"
 #include "client/proto_conversion.h"
+#include "protocol/stripe_layout.h"
 
 namespace rackfs {
 namespace {
@@ -70,8 +71,10 @@ Task<absl::StatusOr<ExtentPointer>> ExtentCache::ResolveExtent(uint64_t offset, 
   const ExtentPointer previous = offset > 0 ? FindExtent(offset - 1) : nullptr;
   const bool follows_hole = previous != nullptr && previous->extent().chunk_id() == 0;
   const uint64_t length = follows_hole ? end - offset : std::min(end - offset, kMaxLookupBytes);
-  const proto::QueryRequest request =
+  proto::QueryRequest request =
       MakeLookupRequest(reference_, {offset, length}, include_replica_details_);
+  request.mutable_lookup_extents()->mutable_decoded_chunk_ids()->Add(decoded_chunk_ids_.begin(),
+                                                                     decoded_chunk_ids_.end());
   CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
                       co_await context_.masters.SendQuery(request, options));
   if (IsRolledBack()) {
@@ -96,6 +99,12 @@ Task<absl::StatusOr<ExtentPointer>> ExtentCache::ResolveExtent(uint64_t offset, 
 void ExtentCache::InvalidateExtent(const ExtentPointer& extent) {
   const auto position = extents_.find(extent->file_offset());
   if (position != extents_.end() && position->second == extent) extents_.clear();
+}
+
+void ExtentCache::RequestDecoders(ChunkId chunk_id) {
+  std::erase(decoded_chunk_ids_, chunk_id);
+  if (decoded_chunk_ids_.size() == kMaxDecodedChunkCount) decoded_chunk_ids_.pop_back();
+  decoded_chunk_ids_.insert(decoded_chunk_ids_.begin(), chunk_id);
 }
 
 void ExtentCache::InsertExtents(proto::QueryResponse& response) {

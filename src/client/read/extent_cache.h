@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -59,6 +60,9 @@ class ExtentCache {
   // Discards `extent`, whose locations or token are stale, and all that is as old.
   void InvalidateExtent(const ExtentPointer& extent);
 
+  // Makes later lookups list decoders for `chunk_id`, until other chunks have displaced it.
+  void RequestDecoders(ChunkId chunk_id);
+
  private:
   void InsertExtents(proto::QueryResponse& response);
 
@@ -68,6 +72,7 @@ class ExtentCache {
   const bool include_replica_details_;
   const uint64_t rollback_count_ = context_.masters.GetRollbackCount();
   Semaphore lookup_mutex_;
+  std::vector<ChunkId> decoded_chunk_ids_;
   // By file offset. Extents from different lookups can overlap.
   absl::btree_map<uint64_t, ExtentPointer> extents_;
 };

@@ -99,14 +99,22 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     if (absl::IsDeadlineExceeded(error)) {
       timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
     }
-    const bool is_damaged = IsReplicaDamage(error) || absl::IsAborted(error);
+    bool is_damaged = IsReplicaDamage(error) || absl::IsAborted(error);
+    // A first transient failure is usually that of stale locations, and overload must add no work.
+    if (extent->omits_decoders() && (is_damaged || (failure_count > 0 && !IsOverloaded(error)))) {
+      extents_->RequestDecoders(extent->extent().chunk_id());
+      is_damaged = false;
+    }
     // The first verdict may rest on locations from before a repair or a compaction.
     if (is_damaged && damaged_extent && HaveSameReplicas(*damaged_extent, *extent)) {
       const std::string details = absl::StrFormat(
           "name=%s byte_range=[%d, %d) chunk_id=%016x: %s", extents_->GetFileInfo().name, offset,
           offset + GetBlockLength(chunk_offset, part_length), extent->extent().chunk_id(),
           error.message());
-      if (IsReplicaDamage(error)) co_return absl::DataLossError("no replica is intact: " + details);
+      if (IsReplicaDamage(error) &&
+          extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNAVAILABLE) {
+        co_return absl::DataLossError("no replica is intact: " + details);
+      }
       co_return absl::UnavailableError("no replica on a live server is intact: " + details);
     }
     damaged_extent = is_damaged ? extent : nullptr;
@@ -187,7 +195,10 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
       co_return Part{{}, length, completion->result->crc32c()};
     }
   }
-  if (errors.HasTransientError()) co_return errors.MergeErrors();
+  const bool has_decoders =
+      extent->parity_state() == proto::LocatedExtent::PARITY_STATE_DECODABLE &&
+      !extent->omits_decoders();
+  if (errors.HasTransientError() && !has_decoders) co_return errors.MergeErrors();
   // The replicas may be damaged in different blocks, which only a read can get around.
   CO_ASSIGN_OR_RETURN(const Part part, co_await ReadPart(extent, chunk_offset,
                                                          std::min(length, kFrameBytes), deadline));

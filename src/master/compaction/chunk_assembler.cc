@@ -23,9 +23,6 @@ constexpr uint64_t kRequestsPerSecond = 4;
 // its sources do not complete is therefore repeated with its length divided by this.
 constexpr uint64_t kRetryLengthDivisor = 16;
 constexpr uint64_t kMinRetryBytes = 16;
-// A request starts only with this fraction of the capacity of its narrowest resource.
-constexpr double kMinRateFraction = 0.25;
-constexpr Duration kBudgetPollInterval = 20ms;
 // A job outlasts a shorter pause. Even repairs without a destination count as waiting while the
 // scheduler examines them, which it does in each second.
 constexpr Duration kMaxPause = 1s;
@@ -59,7 +56,7 @@ std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId ch
 
 double GetCompactionRateFraction(LeaderTerm& term) {
   const LeaderContext& context = term.GetContext();
-  if (!context.IsActive() || !context.AllowsChanges() || term.HasWaitingRepairs()) return 0;
+  if (!context.IsActive() || !context.AllowsChanges() || term.HasWaitingUrgentRepairs()) return 0;
   const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();
   return GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
 }
@@ -99,22 +96,13 @@ Task<absl::Status> ChunkAssembler::VerifyReplica(proto::ChunkSummary chunk) {
 }
 
 Task<absl::StatusOr<uint64_t>> ChunkAssembler::ReserveRate(const ResourceList& resources) {
-  const auto capacity =
-      static_cast<double>(std::ranges::min(resources, {}, &Resource::capacity).capacity);
-  for (TimePoint pause_start_time = context_.GetTime();;) {
-    const double fraction = GetCompactionRateFraction(term_);
-    if (fraction > 0) {
-      pause_start_time = context_.GetTime();
-    } else if (!context_.IsActive() || context_.GetTime() - pause_start_time >= kMaxPause) {
-      co_return absl::AbortedError("compaction is paused or yields to repair");
-    }
-    const uint64_t rate = term_.GetBudget().GetAvailableRate(resources, fraction);
-    if (static_cast<double>(rate) > capacity * fraction * kMinRateFraction) {
-      term_.GetBudget().ReserveRate(resources, rate);
-      co_return rate;
-    }
-    co_await context_.Sleep(kBudgetPollInterval);
-  }
+  return term_.GetRateQueue().ReserveRate(
+      resources, [this, pause_start_time = context_.GetTime()]() mutable -> absl::StatusOr<double> {
+        const double fraction = GetCompactionRateFraction(term_);
+        if (fraction > 0) pause_start_time = context_.GetTime();
+        if (context_.GetTime() - pause_start_time < kMaxPause) return fraction;
+        return absl::AbortedError("compaction is paused or yields to repair");
+      });
 }
 
 std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(

@@ -8,8 +8,8 @@
 #include "master/compaction/chunk_assembler.h"
 #include "master/compaction/compaction_job.h"
 #include "master/compaction/compaction_order.h"
-#include "master/control/placement/file_capacity.h"
 #include "master/control/placement/reserve_placement.h"
+#include "master/control/placement/writable_space.h"
 #include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
@@ -38,22 +38,6 @@ bool IsSpaceScarce(const LeaderContext& context) {
   return IsClusterFull(catalog) ||
          std::cmp_less(available_bytes / kStandardRedundancy.GetCopyCount(),
                        context.GetChunks().CountUnreferencedBytes());
-}
-
-// Returns the size of the files that would fill the cluster.
-uint64_t ComputeWritableBytes(const LeaderContext& context) {
-  const ServerTable& servers = context.GetServers();
-  std::vector<uint64_t> rack_bytes(servers.GetRackCount());
-  for (const DiskIndex disk : context.GetCatalog().GetWritableDisks()) {
-    const auto heartbeat = context.liveness.GetHeartbeat(servers.GetDisk(disk).server_index);
-    if (heartbeat == nullptr) continue;
-    for (const proto::DiskHealth& health : heartbeat->disks()) {
-      if (health.disk_id() != context.GetDiskId(disk) || !health.accepts_writes()) continue;
-      rack_bytes[servers.GetServerOfDisk(disk).rack_index] +=
-          health.available_bytes() - health.min_available_bytes();
-    }
-  }
-  return ComputeFileCapacity(std::move(rack_bytes));
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> ClusterController::ChoosePlace
 absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest& request,
                                            proto::ClusterStatus& status) {
   ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  if (request.starts_encoding()) term->GetEncodingState().is_pass_requested = true;
   term->FillStatus(request, status);
   return absl::OkStatus();
 }

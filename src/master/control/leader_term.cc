@@ -111,6 +111,8 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   tracker_.FillCounts(*status.mutable_chunks());
   status.mutable_chunks()->set_total(context_.GetChunks().GetChunkCount());
   status.mutable_chunks()->set_open(context_.GetState().GetOpenChunks().size());
+  parity_census_.FillStatus(*status.mutable_parity());
+  status.mutable_parity()->set_inactive_reason(encoding_state_.inactive_reason);
 
   proto::ClusterStatus::Repair& repair = *status.mutable_repair();
   repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +
@@ -144,6 +146,7 @@ Task<> LeaderTerm::Run() {
   tracker_.Start();
   context_.Spawn(dispatcher_.Run());
   context_.Spawn(rebalancer_.Run());
+  context_.Spawn(parity_census_.CountContinuously());
   is_ready_ = true;
   while (context_.IsActive()) {
     unreachable_disks_ = FindDisksUnreachableByPeers(context_, kMaxAvoidedDiskCount);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <span>
+#include <string>
 
 #include "master/control/inventory/blocked_deletion_counter.h"
 #include "master/control/inventory/finding_collector.h"
@@ -9,10 +10,20 @@
 #include "master/control/inventory/replica_deleter.h"
 #include "master/control/inventory/scrubber.h"
 #include "master/control/inventory/seal_confirmer.h"
+#include "master/control/parity_census.h"
 #include "master/control/placement/rebalancer.h"
+#include "master/control/repair/rate_queue.h"
 #include "master/control/repair/repair_dispatcher.h"
 
 namespace rackfs {
+
+// What the stripe encoder and the status requests of one term tell each other.
+struct EncodingState {
+  // As in proto::ClusterStatus::Parity.
+  std::string inactive_reason = "the leader has just been elected";
+  // See GetClusterStatusRequest.starts_encoding.
+  bool is_pass_requested = false;
+};
 
 // All state that exists only while this master leads, and the connections between its components.
 // Its tasks start on construction and end soon after the leadership.
@@ -34,6 +45,9 @@ class LeaderTerm final : public ClusterObserver {
     return HasWaitingRepairs() && (repair_queue_.GetByteCount(RepairPriority::kLastReplica) > 0 ||
                                    repair_queue_.GetByteCount(RepairPriority::kRepair) > 0);
   }
+  RateQueue& GetRateQueue() { return rate_queue_; }
+  const ParityCensus& GetParityCensus() const { return parity_census_; }
+  EncodingState& GetEncodingState() { return encoding_state_; }
   RepairDispatcher& GetDispatcher() { return dispatcher_; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
 
@@ -46,7 +60,10 @@ class LeaderTerm final : public ClusterObserver {
   void FillStatus(const proto::GetClusterStatusRequest& request,
                   proto::ClusterStatus& status) const;
 
-  void OnChunkChanged(ChunkId chunk_id) override { tracker_.RecordChunkChange(chunk_id); }
+  void OnChunkChanged(ChunkId chunk_id) override {
+    tracker_.RecordChunkChange(chunk_id);
+    parity_census_.RecordChunkChange(chunk_id);
+  }
   void OnServerChanged(ServerIndex server_index) override {
     monitor_.RecordServerChange(server_index);
   }
@@ -77,6 +94,9 @@ class LeaderTerm final : public ClusterObserver {
   RedundancyTracker tracker_;
   RepairDispatcher dispatcher_;
   Rebalancer rebalancer_;
+  RateQueue rate_queue_{context_, budget_};
+  ParityCensus parity_census_{context_};
+  EncodingState encoding_state_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.
   DiskList unreachable_disks_;
   DiskList late_disks_;

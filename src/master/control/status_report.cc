@@ -168,6 +168,25 @@ void FillBackupAge(const LeaderContext& context, proto::ClusterStatus& status) {
       std::max<int64_t>(context.liveness.GetClusterTimeMs() - backup_unix_ms, 0) / 1000);
 }
 
+void PublishParityMetrics(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::Parity& parity = status.parity();
+  const auto set_gauge = [](const std::string& name, const char* help, bool is_known,
+                            uint64_t value) {
+    GetGauge("rackfs_cluster_" + name, help)
+        .Set(is_known ? static_cast<double>(value) : std::numeric_limits<double>::quiet_NaN());
+  };
+  // Like the other gauges, these are zero after the end of a term.
+  const bool is_counted = !status.has_parity() || parity.has_bytes_without_parity();
+  set_gauge("bytes_without_parity", "Sealed data that only its replicas protect, or NaN",
+            is_counted, parity.bytes_without_parity());
+  set_gauge("bytes_with_parity", "Data in committed stripes, or NaN", is_counted,
+            parity.bytes_with_parity());
+  set_gauge("parity_overhead_bytes", "Parity and the deleted chunks that it keeps, or NaN",
+            is_counted, parity.overhead_bytes());
+  set_gauge("parity_active", "1 while the cluster can create stripes", /*is_known=*/true,
+            status.has_parity() && parity.inactive_reason().empty() ? 1 : 0);
+}
+
 void PublishFaultMetrics(const proto::ClusterStatus& status) {
   auto list_labels = [faults = status.faults()] {
     std::set<prometheus::Labels> label_sets;
@@ -253,8 +272,10 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             chunks.under_replicated());
   set_gauge("single_replica_chunks", "Chunks with good replicas in one live rack",
             chunks.single_replica());
-  set_gauge("unavailable_chunks", "Chunks with no good replica in a live rack",
+  set_gauge("unavailable_chunks", "Chunks that neither a replica nor parity can supply now",
             chunks.unavailable());
+  set_gauge("recoverable_chunks", "Chunks with no good replica that parity can rebuild",
+            chunks.recoverable());
   set_gauge("assured_racks", "Live racks, up to 3, in which every chunk is known to be good",
             status.has_chunks() ? CountAssuredRacks(chunks) : 0);
   set_gauge("lost_chunks", "Chunks that cannot be restored", chunks.lost());
@@ -285,6 +306,7 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   GetGauge("rackfs_cluster_backup_age_seconds", "Age of the last backup of the masters, or +Inf")
       .Set(status.has_backup_age_seconds() ? static_cast<double>(status.backup_age_seconds())
                                            : std::numeric_limits<double>::infinity());
+  PublishParityMetrics(status);
   PublishFaultMetrics(status);
 }
 

@@ -6,7 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "master/encoding/encoding_job.h"
+#include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_sources.h"
 
 namespace rackfs {
@@ -20,29 +20,36 @@ constexpr Duration kMaxBackoff = 10min;
 }  // namespace
 
 ChunkRebuilder::ChunkRebuilder(LeaderTerm& term)
-    : term_(term),
-      context_(term.GetContext()),
-      rates_(context_, term.GetBudget(),
-             std::bind_front(&ChunkRebuilder::GetRebuildFraction, this)),
-      tasks_(context_.runtime) {}
+    : term_(term), context_(term.GetContext()), tasks_(context_.runtime) {}
 
 Task<> ChunkRebuilder::RebuildContinuously() {
-  const absl::btree_set<ChunkId>& lost_ids = term_.GetTracker().GetLostChunkIds();
+  const auto& members = term_.GetTracker().GetStripeOutages().GetMembers();
   while (co_await context_.Sleep(kScanInterval)) {
     absl::erase_if(attempts_, [&](const auto& entry) {
-      return entry.second.next_time != kNoDeadline && !lost_ids.contains(entry.first);
+      return entry.second.next_time != kNoDeadline && !members.contains(entry.first);
     });
-    if (context_.GetState().GetStripes().GetStripeCount() == 0 || GetRebuildFraction() == 0)
-      continue;
+    if (GetRebuildFraction() == 0) continue;
     size_t count = 0;
-    for (auto entry = lost_ids.begin(); entry != lost_ids.end() && context_.IsActive();) {
-      const ChunkId chunk_id = *entry;
-      co_await StartTask(chunk_id);
+    for (auto entry = members.begin(); entry != members.end() && context_.IsActive();) {
+      const ChunkId chunk_id = entry->first;
+      if (NeedsRebuild(chunk_id)) co_await StartTask(chunk_id);
       if (++count % kChunksPerSlice == 0) co_await context_.EndSlice();
-      entry = lost_ids.upper_bound(chunk_id);
+      entry = members.upper_bound(chunk_id);
     }
   }
   co_await tasks_.Join();
+}
+
+bool ChunkRebuilder::NeedsRebuild(ChunkId chunk_id) const {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
+  // A last replica is repaired once the others are overdue, so a chunk without any waits no longer.
+  return term_.GetTracker().GetLostChunkIds().contains(chunk_id) ||
+         std::ranges::all_of(context_.GetChunks().GetReplicas(chunk_id),
+                             [&](const Replica& replica) {
+                               return replica.state == ReplicaState::kMissing ||
+                                      context_.GetCatalog().GetDisk(replica.disk_index).condition >=
+                                          DiskCondition::kOverdue;
+                             });
 }
 
 double ChunkRebuilder::GetRebuildFraction() const {
@@ -57,7 +64,10 @@ Task<> ChunkRebuilder::StartTask(ChunkId chunk_id) {
   if (attempts.next_time > context_.GetTime()) co_return;
   std::optional<RepairTask> task = PlanTask(chunk_id, attempts.count);
   if (!task) co_return;
-  const absl::StatusOr<uint64_t> rate = co_await rates_.ReserveRate(task->resources);
+  is_waiting_ = true;
+  const absl::StatusOr<uint64_t> rate = co_await term_.GetRateQueue().ReserveRate(
+      task->resources, std::bind_front(&ChunkRebuilder::GetRebuildFraction, this));
+  is_waiting_ = false;
   if (!rate.ok()) co_return;
   task->bytes_per_second = *rate;
   task->rate_fraction = GetRebuildFraction();
@@ -67,7 +77,7 @@ Task<> ChunkRebuilder::StartTask(ChunkId chunk_id) {
 
 Task<> ChunkRebuilder::RunTask(RepairTask task) {
   const ChunkId chunk_id = task.chunk_ids.front();
-  if (context_.IsActive() && term_.GetTracker().GetLostChunkIds().contains(chunk_id)) {
+  if (context_.IsActive() && NeedsRebuild(chunk_id)) {
     spdlog::warn("decoding a chunk that has no intact replica: chunk_id={:016x}", chunk_id);
     // The dispatcher activates the rate once the task is logged.
     term_.GetBudget().GetActiveRates().ReleaseRate(task.resources, task.bytes_per_second);

@@ -10,8 +10,8 @@
 
 namespace rackfs {
 
-// Gives each lost member of a committed stripe one good replica, through a repair task that decodes
-// it. Ordinary repair then adds the other copies.
+// Gives each lost or overdue member of a committed stripe one good replica, through a repair task
+// that decodes it. Ordinary repair then adds the other copies.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it, and it must
 // outlive its call.
@@ -22,7 +22,7 @@ class ChunkRebuilder {
   // Returns after the end of the term.
   Task<> RebuildContinuously();
 
-  bool IsWaitingForBandwidth() const { return rates_.HasWaiters(); }
+  bool IsWaitingForBandwidth() const { return is_waiting_; }
 
  private:
   struct Attempts {
@@ -33,6 +33,8 @@ class ChunkRebuilder {
   };
 
   double GetRebuildFraction() const;
+  // True if no replica of the absent member can be expected soon.
+  bool NeedsRebuild(ChunkId chunk_id) const;
   Task<> StartTask(ChunkId chunk_id);
   Task<> RunTask(RepairTask task);
   // Returns nullopt if too few members are readable, or no disk is writable.
@@ -43,7 +45,7 @@ class ChunkRebuilder {
 
   LeaderTerm& term_;
   LeaderContext& context_;
-  RateQueue rates_;
+  bool is_waiting_ = false;
   TaskGroup tasks_;
   absl::btree_map<ChunkId, Attempts> attempts_;
 };

@@ -5,6 +5,7 @@
 
 #include "common/crc32c.h"
 #include "common/error_proto.h"
+#include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_sources.h"
 #include "protocol/chunkserver_methods.h"
 #include "protocol/stripe_layout.h"
@@ -12,7 +13,6 @@
 namespace rackfs {
 namespace {
 
-constexpr int kMaxPlacementAttemptCount = 64;
 constexpr int kMaxRangeAttemptCount = 4;
 constexpr Duration kRetryInterval = 1s;
 
@@ -40,25 +40,6 @@ absl::Status CheckParityOutcome(const absl::StatusOr<proto::ReplicaOutcomes>& re
 
 }  // namespace
 
-ServerSet GetServerSet(const DiskCatalog& catalog, const DiskList& disks) {
-  ServerSet servers = {};
-  std::ranges::transform(disks, servers.begin(),
-                         [&](DiskIndex disk) { return catalog.GetDisk(disk).server; });
-  std::ranges::sort(servers);
-  return servers;
-}
-
-DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id) {
-  DiskList disks;
-  for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
-    if (replica.state == ReplicaState::kGood &&
-        context.GetCatalog().GetDisk(replica.disk_index).condition == DiskCondition::kHealthy) {
-      disks.push_back(DiskIndex{replica.disk_index});
-    }
-  }
-  return disks;
-}
-
 Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id) {
   proto::ClusterCommand command;
   command.mutable_remove_stripe()->set_stripe_id(stripe_id);
@@ -76,21 +57,6 @@ Task<absl::Status> EncodingJob::EncodeStripe(StripePlan plan) {
   co_return status;
 }
 
-absl::StatusOr<DiskList> EncodingJob::PlaceParityMember(
-    const std::vector<ServerSet>& member_servers) {
-  for (int attempt = 0; attempt < kMaxPlacementAttemptCount; ++attempt) {
-    ASSIGN_OR_RETURN(const auto disk_ids, term_.ChoosePlacement({}));
-    DiskList disks;
-    for (const DiskId disk_id : disk_ids)
-      disks.push_back(context_.GetServers().FindDisk(disk_id).value());
-    if (CanPlaceParity(options_, member_servers, GetServerSet(context_.GetCatalog(), disks)))
-      return disks;
-  }
-  return absl::UnavailableError(
-      absl::StrFormat("no placement of parity is independent of the other members: member_count=%d",
-                      member_servers.size()));
-}
-
 Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
   CO_RETURN_IF_ERROR(context_.CheckActive());
   proto::ClusterCommand command;
@@ -103,7 +69,7 @@ Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
     parity_length_ = std::max(parity_length_, member.length);
   }
   while (parity_disks_.size() < options_.parity_count) {
-    CO_ASSIGN_OR_RETURN(const DiskList disks, PlaceParityMember(member_servers));
+    CO_ASSIGN_OR_RETURN(const DiskList disks, PlaceParityMember(term_, options_, member_servers));
     parity_disks_.push_back(disks);
     member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
     proto::StartStripe::ParityPlacement& placement = *start.add_parity_placements();
@@ -123,7 +89,6 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
   proto::ClusterCommand command;
   proto::CommitStripe& commit = *command.mutable_commit_stripe();
   commit.set_stripe_id(stripe_id_);
-  commit.set_holds_replaced_members(true);
   for (size_t index = 0; index < options_.parity_count; ++index) {
     proto::ChunkSummary chunk;
     chunk.set_chunk_id(parity_chunk_ids_[index]);
@@ -143,6 +108,7 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
     co_return absl::DataLossError(
         absl::StrFormat("stored parity differs from the encoded parity: stripe_id=%d", stripe_id_));
   }
+  commit.set_holds_replaced_members(callbacks_.should_hold_replaced_members());
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
@@ -217,7 +183,8 @@ Task<absl::StatusOr<Response>> EncodingJob::CallWithRate(Method<Request, Respons
                                                          DiskIndex disk, Request request,
                                                          ResourceList resources,
                                                          uint64_t byte_count) {
-  CO_ASSIGN_OR_RETURN(const uint64_t rate, co_await rates_.ReserveRate(resources));
+  CO_ASSIGN_OR_RETURN(const uint64_t rate, co_await term_.GetRateQueue().ReserveRate(
+                                               resources, callbacks_.get_rate_fraction));
   request.set_bytes_per_second(rate);
   absl::StatusOr<Response> reply;
   // After an abort, the request could create a replica whose deletion has already been executed.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "master/control/leader_term.h"
@@ -9,23 +10,26 @@
 
 namespace rackfs {
 
-// Returns the servers of `disks`, which must be three.
-ServerSet GetServerSet(const DiskCatalog& catalog, const DiskList& disks);
-
-// Returns the healthy disks with a good replica of the chunk, which must exist.
-DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id);
-
 // Repeats RemoveStripe until it is applied or the term has ended. `context` must outlive the call.
 Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id);
 
 // Starts, encodes, distributes, verifies and commits one stripe; see docs/design/parity.md.
 //
-// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` and `rates` must outlive it,
+// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it,
 // and it must outlive its call.
 class EncodingJob {
  public:
-  EncodingJob(LeaderTerm& term, RateQueue& rates, StripePlanner::Options options)
-      : term_(term), context_(term.GetContext()), rates_(rates), options_(options) {}
+  struct Callbacks {
+    RateQueue::FractionSource get_rate_fraction;
+    // Called just before the commit; see CommitStripe.holds_replaced_members.
+    std::function<bool()> should_hold_replaced_members;
+  };
+
+  EncodingJob(LeaderTerm& term, StripePlanner::Options options, Callbacks callbacks)
+      : term_(term),
+        context_(term.GetContext()),
+        options_(options),
+        callbacks_(std::move(callbacks)) {}
 
   // Call it once. A failed job removes its stripe, unless the term has ended.
   Task<absl::Status> EncodeStripe(StripePlan plan);
@@ -34,7 +38,6 @@ class EncodingJob {
   enum class Phase { kEncoding, kVerification };
   using Checksums = std::vector<uint32_t>;
 
-  absl::StatusOr<DiskList> PlaceParityMember(const std::vector<ServerSet>& member_servers);
   Task<absl::Status> StartStripe(StripePlan plan);
   Task<absl::Status> CompleteStripe();
   // Reads the whole stripe on the server of `disk`, and returns the CRC of each parity member.
@@ -58,8 +61,8 @@ class EncodingJob {
 
   LeaderTerm& term_;
   LeaderContext& context_;
-  RateQueue& rates_;
   const StripePlanner::Options options_;
+  const Callbacks callbacks_;
   StripeId stripe_id_ = 0;
   uint64_t parity_length_ = 0;
   std::vector<ChunkId> parity_chunk_ids_;

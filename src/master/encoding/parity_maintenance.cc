@@ -6,32 +6,35 @@
 #include "master/encoding/chunk_rebuilder.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_encoder.h"
+#include "master/encoding/stripe_reclaimer.h"
 
 namespace rackfs {
 namespace {
 
 constexpr Duration kTermPollInterval = 1s;
 
-Task<> RunTerm(std::shared_ptr<LeaderTerm> term, Duration encoding_interval) {
+Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MasterSettings& settings) {
   LeaderContext& context = term->GetContext();
   const absl::btree_set<StripeId> pending_ids =
       context.GetState().GetStripes().GetPendingStripeIds();
   ChunkRebuilder rebuilder(*term);
-  StripeEncoder encoder(*term, std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
+  StripeEncoder encoder(*term, settings,
+                        std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
   TaskGroup tasks(context.runtime);
   tasks.Spawn(rebuilder.RebuildContinuously());
+  tasks.Spawn(ReclaimStripes(*term, settings.enable_parity));
   for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
-  if (encoding_interval > 0s) co_await encoder.RunPasses(encoding_interval);
+  co_await encoder.RunPasses();
   co_await tasks.Join();
 }
 
 }  // namespace
 
-Task<> MaintainParity(Runtime& runtime, ClusterController& controller, Duration encoding_interval) {
+Task<> MaintainParity(Runtime& runtime, ClusterController& controller,
+                      const MasterSettings& settings) {
   while (true) {
     co_await runtime.Sleep(kTermPollInterval);
-    if (auto term = controller.GetTerm(); term.ok())
-      co_await RunTerm(*std::move(term), encoding_interval);
+    if (auto term = controller.GetTerm(); term.ok()) co_await RunTerm(*std::move(term), settings);
   }
 }
 

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "master/control/cluster_controller.h"
+#include "master/master_options.h"
 
 namespace rackfs {
 
-// In each term of `controller`, aborts the pending stripes of earlier leaders and rebuilds lost
-// members. Unless `encoding_interval` is zero, it also creates stripes. Never returns.
+// In each term of `controller`, aborts the pending stripes of earlier leaders, rebuilds lost
+// members, and creates, replaces and removes stripes. Never returns.
 //
-// Lifetime: `controller` must outlive Runtime::Shutdown().
-Task<> MaintainParity(Runtime& runtime, ClusterController& controller, Duration encoding_interval);
+// Lifetime: `controller` and `settings` must outlive Runtime::Shutdown().
+Task<> MaintainParity(Runtime& runtime, ClusterController& controller,
+                      const MasterSettings& settings);
 
 }  // namespace rackfs

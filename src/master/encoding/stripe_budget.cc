@@ -5,13 +5,6 @@
 #include <absl/container/btree_map.h>
 
 namespace rackfs {
-namespace {
-
-// A transfer starts only with this fraction of the rate that its narrowest resource allows.
-constexpr double kMinRateFraction = 1.0 / 3;
-constexpr Duration kPollInterval = 20ms;
-
-}  // namespace
 
 ResourceList ListStripeResources(const ServerTable& servers, const BandwidthBudget& budget,
                                  const proto::StripeLayout& layout, DiskIndex destination,
@@ -41,23 +34,6 @@ ResourceList ListStripeResources(const ServerTable& servers, const BandwidthBudg
   ResourceList resources;
   for (const auto& [id, resource] : resources_by_id) resources.push_back(resource);
   return resources;
-}
-
-Task<absl::StatusOr<uint64_t>> RateQueue::ReserveRate(ResourceList resources) {
-  const Semaphore::Permit lock = co_await mutex_.Acquire();
-  const double capacity = GetMinCapacity(resources);
-  while (true) {
-    CO_RETURN_IF_ERROR(context_.CheckActive());
-    const double fraction = get_fraction_();
-    const auto min_rate = static_cast<uint64_t>(capacity * fraction * kMinRateFraction);
-    if (const uint64_t rate = budget_.GetAvailableRate(resources, fraction); rate > min_rate) {
-      budget_.ReserveRate(resources, rate);
-      co_return rate;
-    }
-    budget_.GetPlannedRates().ReserveRate(resources, min_rate);
-    co_await context_.Sleep(kPollInterval);
-    budget_.GetPlannedRates().ReleaseRate(resources, min_rate);
-  }
 }
 
 }  // namespace rackfs

@@ -1,130 +1,148 @@
 #include "master/encoding/stripe_encoder.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
+#include "master/control/placement/writable_space.h"
 #include "master/encoding/encoding_job.h"
+#include "master/encoding/stripe_placement.h"
+#include "master/encoding/stripe_reclaimer.h"
 
 namespace rackfs {
 namespace {
 
-constexpr ChunkSlot kSlotsPerStep = 128;
-constexpr ChunkSlot kSlotsPerSlice = 16 * kSlotsPerStep;
-constexpr size_t kMaxJobCount = 1024;
-constexpr size_t kDisksPerJob = 8;
+constexpr Duration kPollInterval = 500ms;
+constexpr Duration kSlotPollInterval = 50ms;
+// The passes between two complete ones start only the stripes that are full.
+constexpr int kPassesPerInterval = 10;
+constexpr size_t kChunksPerStep = 32;
+constexpr size_t kChunksPerSlice = 8 * kChunksPerStep;
+constexpr size_t kStripesPerSlice = 16;
 
-// Members get distinct servers if a full stripe then needs at most this part of the servers.
-constexpr size_t kDistinctServerDivisor = 2;
+// Without this allowance, a writer of one chunk in each pass would have each chunk encoded 16 times
+// before its stripe is wide. Merges may rewrite this many members for each new one and each pass.
+constexpr int64_t kMergedMembersPerNewMember = 2;
+constexpr int64_t kMergedMembersPerPass = 4;
 
-// A stripe is replaced once this part of its data members is vacant, or one has been for this long.
-constexpr size_t kVacancyDivisor = 16;
-constexpr Duration kMaxVacancyAge = 80 * 24h;
-
-bool LacksParity(const ClusterState& state, ChunkSlot slot) {
-  const ChunkTable& chunks = state.GetChunks();
-  return chunks.IsSlotUsed(slot) && chunks.GetRecords()[slot].referenced_bytes > 0 &&
-         state.GetStripes().FindCommittedStripe(chunks.GetChunkId(slot)) == nullptr;
-}
-
-void PublishUnprotectedCount(double chunk_count) {
-  static auto& gauge = GetGauge("rackfs_master_chunks_without_parity",
-                                "Referenced chunks without parity in the latest search, or NaN");
-  gauge.Set(chunk_count);
-}
+// New parity, and the holds of replaced stripes, may each take this part of the writable space.
+constexpr uint64_t kWritableSpaceDivisor = 8;
 
 }  // namespace
 
-StripeEncoder::StripeEncoder(LeaderTerm& term, std::function<bool()> is_rebuild_waiting)
+StripeEncoder::StripeEncoder(LeaderTerm& term, const MasterSettings& settings,
+                             std::function<bool()> is_rebuild_waiting)
     : term_(term),
       context_(term.GetContext()),
-      is_rebuild_waiting_(std::move(is_rebuild_waiting)),
-      rates_(context_, term.GetBudget(),
-             std::bind_front(&StripeEncoder::GetEncodingFraction, this)),
+      settings_(settings),
+      throttle_(term, std::move(is_rebuild_waiting)),
       jobs_(context_.runtime) {}
 
-Task<> StripeEncoder::RunPasses(Duration interval) {
-  for (TimePoint start_time = context_.GetTime();
-       co_await context_.Sleep(start_time + interval - context_.GetTime());) {
-    start_time = context_.GetTime();
-    if (const auto options = ChooseOptions()) {
-      co_await RunPass(*options);
-    } else {
-      PublishUnprotectedCount(NAN);
+Task<> StripeEncoder::RunPasses() {
+  TimePoint pass_time = context_.GetTime();
+  for (TimePoint complete_pass_time = pass_time; context_.IsActive();
+       co_await context_.Sleep(kPollInterval)) {
+    const absl::StatusOr<StripePlanner::Options> options = RefreshOptions();
+    if (!options.ok()) continue;
+    options_ = *options;
+    const TimePoint now = context_.GetTime();
+    if (std::exchange(term_.GetEncodingState().is_pass_requested, false) ||
+        now - complete_pass_time >= settings_.parity_interval) {
+      complete_pass_time = pass_time = now;
+      co_await RunCompletePass();
+    } else if (now - pass_time >= settings_.parity_interval / kPassesPerInterval) {
+      pass_time = now;
+      StripePlanner planner(options_);
+      co_await PlanUnprotectedChunks(planner);
     }
   }
   co_await jobs_.Join();
-  PublishUnprotectedCount(NAN);
 }
 
-double StripeEncoder::GetEncodingFraction() const {
-  if (!context_.AllowsChanges() || term_.GetMonitor().IsRepairHeld() ||
-      term_.HasWaitingUrgentRepairs() || is_rebuild_waiting_()) {
-    return 0;
+absl::StatusOr<StripePlanner::Options> StripeEncoder::RefreshOptions() {
+  absl::StatusOr<StripePlanner::Options> options;
+  if (!settings_.enable_parity) {
+    options = absl::FailedPreconditionError("parity.enable is false");
+  } else if (!context_.GetState().HasFeatureLevel(kFeatureLevel4)) {
+    options = absl::FailedPreconditionError("parity needs feature level 4");
+  } else if (!context_.AllowsChanges()) {
+    options = absl::FailedPreconditionError("the masters are frozen or unconfirmed");
+  } else {
+    options = ChooseStripeOptions(context_);
   }
-  const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
-  return GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
-}
-
-std::optional<StripePlanner::Options> StripeEncoder::ChooseOptions() const {
-  const DiskCatalog& catalog = context_.GetCatalog();
-  absl::flat_hash_set<ServerIndex> servers;
-  for (const DiskIndex disk : catalog.GetWritableDisks())
-    servers.insert(catalog.GetDisk(disk).server);
-  if (!context_.GetState().HasFeatureLevel(kFeatureLevel4) || !context_.AllowsChanges() ||
-      servers.size() <= kReplicaCount || catalog.GetWritableRacks().size() < kReplicaCount) {
-    return std::nullopt;
-  }
-  StripePlanner::Options options;
-  options.requires_distinct_servers =
-      (options.data_position_count + options.parity_count) * kReplicaCount <=
-      servers.size() / kDistinctServerDivisor;
+  term_.GetEncodingState().inactive_reason = std::string(options.status().message());
   return options;
 }
 
-Task<> StripeEncoder::RunPass(StripePlanner::Options options) {
-  StripePlanner planner(options);
-  uint64_t unprotected_count = 0;
-  for (ChunkSlot slot = 0;
-       context_.IsActive() && slot < context_.GetChunks().GetRecords().GetSize(); ++slot) {
-    const ChunkTable& chunks = context_.GetChunks();
-    const StripePlan part =
-        chunks.IsSlotUsed(slot) ? PlanChunk(chunks.GetChunkId(slot)) : StripePlan();
-    if (LacksParity(context_.GetState(), slot)) ++unprotected_count;
-    if (!part.members.empty()) {
-      if (auto plan = planner.AddPlan(part)) co_await StartJob(options, *std::move(plan));
-    }
-    if (slot % kSlotsPerSlice == 0) {
-      co_await context_.EndSlice();
-    } else if (slot % kSlotsPerStep == 0) {
-      co_await context_.EndStep();
+Task<> StripeEncoder::RunCompletePass() {
+  StripePlanner planner(options_);
+  merge_debt_ = std::max<int64_t>(merge_debt_ - kMergedMembersPerPass, 0);
+  const bool merges_stripes = merge_debt_ == 0 && throttle_.HasFreeSlot();
+  // A plan is never divided, so stripes go first, and single chunks fill them up.
+  co_await PlanReplacements(planner, merges_stripes);
+  co_await PlanUnprotectedChunks(planner);
+  for (StripePlan& plan : planner.TakeRemainingPlans()) co_await StartJob(std::move(plan));
+}
+
+Task<> StripeEncoder::PlanUnprotectedChunks(StripePlanner& planner) {
+  const ParityCensus& census = term_.GetParityCensus();
+  size_t chunk_count = 0;
+  for (size_t page_index = 0; page_index < census.GetPages().size(); ++page_index) {
+    if (census.GetPages()[page_index].unprotected_count == 0) continue;
+    for (size_t index = 0; index < ParityCensus::kSlotsPerPage; ++index) {
+      if (!context_.IsActive()) co_return;
+      const auto slot = static_cast<ChunkSlot>(page_index * ParityCensus::kSlotsPerPage + index);
+      if (!census.LacksParity(slot)) continue;
+      const ChunkId chunk_id = context_.GetChunks().GetChunkId(slot);
+      co_await AddPlan(planner, {.members = ListMembers({&chunk_id, 1}), .is_required = true});
+      if (++chunk_count % kChunksPerSlice == 0) {
+        co_await context_.EndSlice();
+      } else if (chunk_count % kChunksPerStep == 0) {
+        co_await context_.EndStep();
+      }
     }
   }
-  PublishUnprotectedCount(static_cast<double>(unprotected_count));
-  for (StripePlan& plan : planner.TakeRemainingPlans()) co_await StartJob(options, std::move(plan));
 }
 
-StripePlan StripeEncoder::PlanChunk(ChunkId chunk_id) const {
-  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
-  if (stripe == nullptr) return {.members = ListMembers({&chunk_id, 1}), .is_required = true};
-  return chunk_id == stripe->chunk_ids.back() ? PlanReplacement(*stripe) : StripePlan();
+Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_stripes) {
+  const auto get_stripes = [this]() -> const StripeTable& {
+    return context_.GetState().GetStripes();
+  };
+  const StripeOutages& outages = term_.GetTracker().GetStripeOutages();
+  size_t work_count = 0;
+  for (size_t index = 0; context_.IsActive() && index < get_stripes().GetShards().GetPageCount();
+       ++index) {
+    std::vector<StripeId> stripe_ids;
+    const auto& shard = get_stripes().GetShards().GetPage(index);
+    const bool is_empty = shard.empty();
+    for (const auto& [stripe_id, stripe] : shard) {
+      if (stripe.vacancy_unix_ms ||
+          2 * stripe.GetDataChunkIds().size() <= stripe.data_position_count ||
+          outages.CountAbsentMembers(stripe_id) > 0) {
+        stripe_ids.push_back(stripe_id);
+      }
+    }
+    for (const StripeId stripe_id : stripe_ids) {
+      if (!context_.IsActive()) co_return;
+      const Stripe* stripe = get_stripes().FindStripe(stripe_id);
+      if (stripe == nullptr || stripe->IsPending()) continue;
+      co_await AddPlan(planner, PlanReplacement(*stripe, merges_stripes));
+      if (++work_count % kStripesPerSlice == 0) co_await context_.EndSlice();
+    }
+    if (!is_empty && ++work_count % kStripesPerSlice == 0) co_await context_.EndSlice();
+  }
 }
 
-StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe) const {
+StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe, bool merges_stripes) const {
   const std::span<const ChunkId> data_ids = stripe.GetDataChunkIds();
-  bool is_required = false;
-  if (stripe.vacancy_unix_ms) {
-    const size_t vacant_count = std::ranges::count(data_ids, kStripeOwner, [&](ChunkId chunk_id) {
-      return context_.GetChunks().GetOwner(chunk_id);
-    });
-    is_required = vacant_count * kVacancyDivisor >= data_ids.size() ||
-                  context_.liveness.GetClusterTimeMs() - *stripe.vacancy_unix_ms >=
-                      ToMilliseconds(kMaxVacancyAge);
-  }
-  if (!is_required && 2 * data_ids.size() > stripe.data_position_count) return {};
+  // The other members cannot rebuild that many.
+  const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
+                                  stripe.stripe_id) > stripe.parity_count;
+  const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe);
+  if (!is_required && (!merges_stripes || 2 * data_ids.size() > stripe.data_position_count))
+    return {};
   return {.members = ListMembers(data_ids), .replaced_count = 1, .is_required = is_required};
 }
 
@@ -142,23 +160,83 @@ std::vector<StripePlan::Member> StripeEncoder::ListMembers(
   return members;
 }
 
-Task<> StripeEncoder::StartJob(StripePlanner::Options options, StripePlan plan) {
-  const size_t disk_count = context_.GetCatalog().GetWritableDisks().size();
-  co_await jobs_.WaitForCapacity(std::min(disk_count / kDisksPerJob + 1, kMaxJobCount));
-  jobs_.Spawn(RunJob(options, std::move(plan)));
+Task<> StripeEncoder::AddPlan(StripePlanner& planner, StripePlan plan) {
+  if (plan.members.empty()) co_return;
+  if (auto complete_plan = planner.AddPlan(plan)) co_await StartJob(*std::move(complete_plan));
 }
 
-Task<> StripeEncoder::RunJob(StripePlanner::Options options, StripePlan plan) {
+Task<> StripeEncoder::StartJob(StripePlan plan) {
+  while (context_.IsActive() && !throttle_.HasFreeSlot())
+    co_await context_.Sleep(kSlotPollInterval);
+  if (!context_.IsActive()) co_return;
+  // Files may have been deleted during the wait.
+  std::erase_if(plan.members, [&](const StripePlan::Member& member) {
+    const ChunkRecord* record = context_.GetChunks().FindChunk(member.chunk_id);
+    return record == nullptr || record->referenced_bytes == 0;
+  });
+  if (plan.members.empty()) co_return;
+  const uint64_t parity_bytes =
+      options_.parity_count *
+      std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
+  if (pending_parity_bytes_ + parity_bytes > ComputeWritableBytes(context_) / kWritableSpaceDivisor)
+    co_return;
+  for (const StripePlan::Member& member : plan.members) {
+    const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id);
+    if (stripe == nullptr) {
+      merge_debt_ -= kMergedMembersPerNewMember;
+    } else if (!stripe->vacancy_unix_ms) {
+      ++merge_debt_;
+    }
+  }
+  pending_parity_bytes_ += parity_bytes;
+  jobs_.Spawn(RunJob(std::move(plan), throttle_.AddJob(), parity_bytes));
+}
+
+Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id,
+                             uint64_t parity_bytes) {
   static auto& commits =
       GetCounter("rackfs_master_encoded_stripes_total", "Stripes that were verified and committed");
   static auto& failures =
       GetCounter("rackfs_master_failed_stripes_total", "Attempts to encode a stripe that failed");
-  EncodingJob job(term_, rates_, options);
-  const absl::Status status = co_await job.EncodeStripe(std::move(plan));
+  EncodingJob job(
+      term_, options_,
+      {.get_rate_fraction = [&] { return throttle_.GetRateFraction(job_id); },
+       .should_hold_replaced_members = [&] { return ShouldHoldReplacedMembers(plan); }});
+  const absl::Status status = co_await job.EncodeStripe(plan);
+  throttle_.RemoveJob(job_id);
+  pending_parity_bytes_ -= parity_bytes;
   (status.ok() ? commits : failures).Increment();
   if (status.ok()) co_return;
   spdlog::log(absl::IsDataLoss(status) ? spdlog::level::warn : spdlog::level::info,
               "encoding failed: {}", status.ToString());
+}
+
+bool StripeEncoder::ShouldHoldReplacedMembers(const StripePlan& plan) const {
+  const ClusterState& state = context_.GetState();
+  absl::btree_map<StripeId, const Stripe*> stripes;
+  for (const StripePlan::Member& member : plan.members) {
+    if (const Stripe* stripe = state.GetStripes().FindCommittedStripe(member.chunk_id))
+      stripes[stripe->stripe_id] = stripe;
+  }
+  const proto::BackupProgress& backup = state.GetBackupHolds().GetProgress();
+  const bool is_backup_finished = backup.finished_log_index() == backup.start_log_index();
+  bool may_be_in_backup = false;
+  uint64_t held_bytes = term_.GetParityCensus().GetTotals().held_bytes;
+  for (const auto& [stripe_id, stripe] : stripes) {
+    // A hold lasts for up to trash.lifetime.
+    if (stripe->vacancy_unix_ms &&
+        GetVacancyAge(context_, *stripe) >= kMaxVacancyAge - 24h - settings_.trash_lifetime) {
+      return false;
+    }
+    may_be_in_backup |=
+        !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index();
+    for (const ChunkId chunk_id : stripe->chunk_ids) {
+      if (state.GetChunks().GetOwner(chunk_id) == kStripeOwner)
+        held_bytes += state.GetChunks().FindChunk(chunk_id)->length;
+    }
+  }
+  return may_be_in_backup && term_.GetParityCensus().HasScannedTable() && !IsNearlyFull(context_) &&
+         held_bytes <= ComputeWritableBytes(context_) / kWritableSpaceDivisor;
 }
 
 }  // namespace rackfs

@@ -1,12 +1,14 @@
 #include "master/service/chunk_locator.h"
 
 #include <algorithm>
+#include <ranges>
 #include <string_view>
 
 #include "common/check.h"
 #include "master/control/placement/file_capacity.h"
 #include "master/encoding/stripe_sources.h"
 #include "protocol/signed_message.h"
+#include "protocol/stripe_layout.h"
 
 namespace rackfs {
 namespace {
@@ -20,8 +22,8 @@ constexpr size_t kMaxVerifiedExtentCount = 8192;
 constexpr std::string_view kGoodState = "good";
 
 constexpr int kMaxDecoderCount = 8;
-// Such a token has several kilobytes. A reader repeats its lookup when it reaches a later extent.
-constexpr int kMaxDecodedExtentCount = 16;
+// For one lookup. A token with decoders has several kilobytes.
+constexpr int kMaxExaminedStripeCount = 16;
 
 }  // namespace
 
@@ -56,18 +58,56 @@ absl::Status ChunkLocator::CheckCanSignTokens() const {
   return absl::UnavailableError("the clocks of a majority of the masters are not known yet");
 }
 
-void ChunkLocator::LocateExtents(proto::QueryResponse& response, bool include_details) const {
-  int remaining_count = include_details ? 0 : kMaxDecodedExtentCount;
-  for (proto::LocatedExtent& extent : *response.mutable_extents()) {
+void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
+                                 proto::QueryResponse& response) const {
+  const StripeTable& stripes = state_.GetClusterState().GetStripes();
+  const bool include_details = request.include_replica_details();
+  const auto requested_ids = request.decoded_chunk_ids() | std::views::take(kMaxDecodedChunkCount);
+  auto& extents = *response.mutable_extents();
+  for (int index = 0, examined_count = 0; index < extents.size(); ++index) {
+    proto::LocatedExtent& extent = extents[index];
     const ChunkId chunk_id = extent.extent().chunk_id();
-    const Stripe* stripe = chunk_id != 0 && remaining_count > 0
-                               ? state_.GetClusterState().GetStripes().FindCommittedStripe(chunk_id)
-                               : nullptr;
-    const bool needs_decoders =
-        stripe != nullptr && ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty();
-    if (needs_decoders) --remaining_count;
-    LocateExtent(extent, include_details, needs_decoders ? stripe : nullptr);
+    const Stripe* decoded_stripe = nullptr;
+    if (chunk_id != 0 && stripes.IsCommittedMember(chunk_id)) {
+      const bool is_requested = std::ranges::count(requested_ids, chunk_id) > 0;
+      extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_UNEXAMINED);
+      if (is_requested || ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty()) {
+        if (++examined_count > kMaxExaminedStripeCount) {
+          extents.DeleteSubrange(index, extents.size() - index);
+          response.set_has_more(true);
+          return;
+        }
+        const Stripe* stripe = stripes.FindCommittedStripe(chunk_id);
+        extent.set_parity_state(ExamineStripe(*stripe, chunk_id));
+        // A report lists only replicas.
+        if (is_requested || !include_details) decoded_stripe = stripe;
+      }
+      extent.set_omits_decoders(decoded_stripe == nullptr);
+    }
+    LocateExtent(extent, include_details, decoded_stripe);
   }
+}
+
+proto::LocatedExtent::ParityState ChunkLocator::ExamineStripe(const Stripe& stripe,
+                                                              ChunkId chunk_id) const {
+  // Both include `chunk_id`.
+  int absent_count = 1;
+  int lost_count = 1;
+  for (const ChunkId member_id : stripe.chunk_ids) {
+    if (member_id == chunk_id || !ListResponsiveDisks(member_id, ReplicaState::kGood).empty())
+      continue;
+    ++absent_count;
+    const bool may_return = std::ranges::any_of(
+        state_.GetClusterState().GetChunks().GetReplicas(member_id), [&](const Replica& replica) {
+          return replica.state == ReplicaState::kGood &&
+                 !GetServers().GetDisk(replica.disk_index).is_failed;
+        });
+    if (!may_return) ++lost_count;
+  }
+  if (absent_count < stripe.parity_count) return proto::LocatedExtent::PARITY_STATE_DECODABLE;
+  if (absent_count == stripe.parity_count) return proto::LocatedExtent::PARITY_STATE_REBUILDABLE;
+  return lost_count <= stripe.parity_count ? proto::LocatedExtent::PARITY_STATE_UNAVAILABLE
+                                           : proto::LocatedExtent::PARITY_STATE_INSUFFICIENT;
 }
 
 void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details,
@@ -131,7 +171,10 @@ void ChunkLocator::AddDecoders(const Stripe& stripe, proto::LocatedExtent& exten
     return disks;
   });
   if (!CanDecodeMember(layout, grant.chunk_id())) return;
-  for (proto::StripeLayout::Member& member : *layout.mutable_members()) {
+  // The readers of different chunks of the stripe use different decoders.
+  const int first_index = static_cast<int>(GetChunkSlot(grant.chunk_id()) % layout.members_size());
+  for (int index = 0; index < layout.members_size(); ++index) {
+    auto& member = *layout.mutable_members((first_index + index) % layout.members_size());
     // The CRC of a short chunk reveals its bytes, which may belong to another team.
     if (member.chunk().chunk_id() != grant.chunk_id()) member.mutable_chunk()->clear_crc32c();
     for (const proto::ReplicaLocation& source : member.sources()) {

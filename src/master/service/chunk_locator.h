@@ -40,8 +40,8 @@ class ChunkLocator {
   // With `stripe`, it also lists decoders as suspect replicas.
   void LocateExtent(proto::LocatedExtent& extent, bool include_details,
                     const Stripe* stripe = nullptr) const;
-  // Without `include_details`, the first few extents that need decoders get them.
-  void LocateExtents(proto::QueryResponse& response, bool include_details) const;
+  // Also sets the parity state. Ends the page early if many extents need their stripe examined.
+  void LocateExtents(const proto::LookupExtents& request, proto::QueryResponse& response) const;
 
   // Returns a time since which every replica of the file has been written or scrubbed.
   int64_t GetVerificationTimeMs(FileId file_id) const;
@@ -54,6 +54,7 @@ class ChunkLocator {
   void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
   // Returns the disks that probably answer and have a replica of the chunk in `state`.
   DiskList ListResponsiveDisks(ChunkId chunk_id, ReplicaState state) const;
+  proto::LocatedExtent::ParityState ExamineStripe(const Stripe& stripe, ChunkId chunk_id) const;
   void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
                    proto::ChunkGrant& grant) const;
   const char* DescribeReplica(Replica replica) const;

@@ -72,6 +72,11 @@ class StripeTable {
   const Stripe* FindCommittedStripe(
       ChunkId chunk_id, proto::StorageClass storage_class = proto::STORAGE_CLASS_STANDARD) const;
 
+  // Like FindCommittedStripe() for the standard class, but much faster. The chunk must exist.
+  bool IsCommittedMember(ChunkId chunk_id) const {
+    return committed_members_[proto::STORAGE_CLASS_STANDARD].GetStripeId(chunk_id) != 0;
+  }
+
   // Returns all stripes that pin `chunk_id`.
   StripeIdList ListStripesOfChunk(ChunkId chunk_id) const;
 

@@ -24,6 +24,7 @@ const PLOTS = {
     series: [
       { key: "under_replicated", color: "orange", label: "total" },
       { key: "single_replica", color: "red", label: "in one rack" },
+      { key: "recoverable", color: "teal", label: "only in parity" },
       { key: "unavailable", color: "purple", label: "unavailable" },
     ],
   },

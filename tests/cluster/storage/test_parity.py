@@ -1,58 +1,142 @@
-"""Reads and repair of encoded chunks that have lost all their replicas."""
+"""Reads, repair and reports of encoded chunks that have lost all their replicas."""
 
+import json
 import shutil
 import signal
-from collections import defaultdict
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from local_cluster import MIB, generate_bytes, wait_until
 from monitoring import get_metrics
 
-
-def list_holders(cluster):
-    """Returns the names of the servers with a sealed replica, by chunk id."""
-    holders = defaultdict(set)
-    for node, replica in cluster.audit_disks():
-        if replica["is_sealed"]:
-            holders[replica["chunk_id"]].add(node.name)
-    return holders
+SETTINGS = {"parity.enable": "true", "liveness.dead_timeout": "5s",
+            "liveness.mass_silence_fraction": "50%"}
 
 
-def test_files_survive_destruction_of_all_holders_of_a_chunk(cluster):
-    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=2", "--chunk-size=1MiB",
-                        settings={"parity.interval": "500ms", "liveness.dead_timeout": "5s",
-                                  "liveness.mass_silence_fraction": "50%"})
-    cluster.run_command("background", "--set=rebalance=0%", "--set=repair=0%")
-    contents = {f"/file{index}": generate_bytes(5 * MIB + 300_001 * index, index)
-                for index in range(4)}
+def write_encoded_files(cluster, file_count, file_bytes, chunk_size="1MiB"):
+    """Starts ten chunkservers, and returns the content of each new file by path."""
+    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=2", f"--chunk-size={chunk_size}",
+                        settings=SETTINGS)
+    contents = {f"/file{index}": generate_bytes(file_bytes + 30_001 * index, index)
+                for index in range(file_count)}
     for path, content in contents.items():
         cluster.write_file(path, content)
-    chunk_ids = {extent["chunk_id"] for path in contents
-                 for extent in cluster.get_report("locate", path)}
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=4m")
+    return contents
 
-    def count_chunks_without_parity():
-        metrics = get_metrics(cluster.get_leader().http_address)
-        return metrics.get("rackfs_master_chunks_without_parity")
 
-    wait_until(lambda: count_chunks_without_parity() == len(chunk_ids))
-    cluster.run_command("background", "--set=rebalance=100%")
-    wait_until(lambda: count_chunks_without_parity() == 0)
+def get_copyset(extent):
+    return frozenset(replica["server"] for replica in extent["replicas"])
 
-    holders = list_holders(cluster)
-    copysets = [holders[chunk_id] for chunk_id in chunk_ids]
-    destroyed_names = max(copysets, key=copysets.count)
-    for name in destroyed_names:
-        cluster.signal_nodes(signal.SIGKILL, name=name)
-        shutil.rmtree(cluster.get_nodes(name=name)[0].data_directory)
 
-    def check_contents():
-        for path, content in contents.items():
-            assert cluster.read_file(path) == content
+def list_extents(cluster, paths):
+    return [(path, extent) for path in paths for extent in cluster.get_report("locate", path)]
 
-    check_contents()
-    wait_until(lambda: cluster.get_report("status")["chunks"]["unavailable"] > 0)
-    check_contents()
+
+def destroy_servers(cluster, names):
+    nodes = [node for node in cluster.get_nodes() if node.name in names]
+    for node in nodes:
+        cluster.signal_nodes(signal.SIGKILL, name=node.name)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+
+
+def get_chunk_counts(cluster):
+    return cluster.get_report("status")["chunks"]
+
+
+def test_every_read_succeeds_after_destruction_of_all_holders_under_load(cluster):
+    contents = write_encoded_files(cluster, file_count=8, file_bytes=24 * MIB)
+    status = cluster.get_report("status")
+    assert status["parity"]["bytes_without_parity"] == 0
+    assert status["parity"]["bytes_with_parity"] == sum(map(len, contents.values()))
+    extents = list_extents(cluster, contents)
+    [(copyset, _)] = Counter(get_copyset(extent) for _, extent in extents).most_common(1)
+    damaged_paths = {path for path, extent in extents if get_copyset(extent) == copyset}
+    stop_event = threading.Event()
+
+    def read_continuously(paths):
+        round_count = 0
+        while not stop_event.is_set():
+            for path in paths:
+                assert cluster.read_file(path) == contents[path]
+            round_count += 1
+        return round_count
+
+    def write_continuously():
+        # New data has no parity, so the destruction may take it.
+        while not stop_event.wait(0.2):
+            cluster.try_command("put", "--overwrite", "-", "/load", stdin=generate_bytes(MIB))
+
+    cluster.run_command("background", "--set=repair=0%")
+    with ThreadPoolExecutor() as executor:
+        try:
+            readers = [executor.submit(read_continuously, paths)
+                       for paths in (damaged_paths, damaged_paths, contents)]
+            writer = executor.submit(write_continuously)
+            destroy_servers(cluster, copyset)
+            wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 3)
+            wait_until(lambda: get_chunk_counts(cluster)["recoverable"] >= len(damaged_paths))
+            for path in contents:
+                report = cluster.get_report("fsck", path)
+                assert report["recoverable_files"] == (path in damaged_paths)
+                assert report["lost_files"] + report["unavailable_files"] == 0
+                assert cluster.read_file(path) == contents[path]
+            wait_until(lambda: get_metrics(cluster.get_leader().http_address)[
+                "rackfs_cluster_recoverable_chunks"] > 0)
+            cluster.run_command("background", "--set=repair=100%")
+            wait_until(lambda: cluster.find_underreplicated_chunks(contents) == [], 120)
+        finally:
+            stop_event.set()
+        assert all(reader.result() > 0 for reader in readers)
+        writer.result()
+    for path, content in contents.items():
+        assert cluster.read_file(path) == content
+    assert get_chunk_counts(cluster)["recoverable"] == 0
+
+
+def test_fsck_lists_exactly_the_unreadable_ranges_beyond_the_promise(cluster):
+    contents = write_encoded_files(cluster, file_count=2, file_bytes=16 * MIB)
+    cluster.run_command("background", "--set=repair=0%")
+    extents = list_extents(cluster, contents)
+    # Most stripes then lack more than two members, and a narrow one may lack fewer.
+    destroyed_ids = {extent["chunk_id"] for _, extent in extents[::2]}
+    for node, replica in cluster.audit_disks():
+        if replica["chunk_id"] in destroyed_ids:
+            Path(node.data_directory, replica["path"]).unlink()
+    cluster.try_command("fsck", "--deep", "--timeout=5s")
     cluster.run_command("background", "--set=repair=100%")
-    check_contents()
-    wait_until(lambda: cluster.find_underreplicated_chunks(contents) == [])
-    wait_until(lambda: cluster.get_report("status")["chunks"]["unavailable"] == 0)
-    check_contents()
+
+    def has_only_lost_chunks():
+        counts = get_chunk_counts(cluster)
+        return counts["lost"] > 0 and counts["under_replicated"] == counts["lost"]
+
+    wait_until(has_only_lost_chunks)
+    result = cluster.try_command("fsck", "--deep", "--json")
+    assert result.returncode == 1
+    reports = {report["path"]: report for report in json.loads(result.stdout)["affected_files"]}
+    lost_ids = set()
+    for path, extent in extents:
+        offset, length = extent["offset"], extent["length"]
+        lost_bytes = sum(
+            len(range(max(offset, lost["offset"]),
+                      min(offset + length, lost["offset"] + lost["length"])))
+            for lost in reports.get(path, {}).get("lost_ranges", []))
+        read = cluster.try_command("cat", path, f"--offset={offset}", f"--length={length}")
+        assert lost_bytes == (length if read.returncode != 0 else 0), read.stderr
+        if lost_bytes > 0:
+            lost_ids.add(extent["chunk_id"])
+        else:
+            assert read.stdout == contents[path][offset:offset + length]
+    assert lost_ids <= destroyed_ids
+    assert len(lost_ids) == get_chunk_counts(cluster)["lost"]
+
+
+def test_wait_for_encoding_names_the_reason_on_too_few_servers(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", settings=SETTINGS)
+    cluster.write_file("/file", b"content")
+    wait_until(lambda: cluster.get_report("status")["parity"]["bytes_without_parity"] == 7)
+    assert "too few for parity" in cluster.get_error("wait-healthy", "--encoded", "--timeout=2s")
+    assert b"not encoding: 4 writable servers" in cluster.run_command("status")

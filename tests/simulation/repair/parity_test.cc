@@ -1,112 +1,50 @@
+// Encoding, degraded reads, rebuilds and their reports.
 #include <gmock/gmock.h>
 
-#include "metadata/metadata_state.h"
-#include "simulation/harness/control_fixture.h"
+#include "common/crc32c.h"
+#include "simulation/repair/parity_fixture.h"
 
 namespace rackfs {
 namespace {
 
-class ParityTest : public ControlTest {
- protected:
-  ParityTest() {
-    options_.rack_count = 6;
-    options_.master.parity_interval = 20s;
-  }
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
 
-  const ClusterState& GetState() {
-    return cluster_->FindLeader()->master->GetState()->GetClusterState();
-  }
+TEST_F(ParityTest, CreatesNoStripesWhileDisabled) {
+  options_.master.enable_parity = false;
+  StartCluster(8);
+  GetWorld().RunFor(1min);
+  const proto::ClusterStatus::Parity parity = FetchStatus().parity();
+  EXPECT_EQ(parity.stripes() + parity.pending_stripes(), 0);
+  EXPECT_EQ(parity.bytes_without_parity(), 8 * kMiB);
+  EXPECT_THAT(parity.inactive_reason(), HasSubstr("parity.enable"));
+  EXPECT_EQ(CheckFile(/*verify_data=*/false).bytes_without_parity, 8 * kMiB);
+}
 
-  bool WaitUntil(const std::function<bool()>& predicate) {
-    return WaitForStatus([&](const auto& /*status*/) { return predicate(); });
-  }
-
-  std::vector<ChunkId> ListChunkIds(const std::string& path = "/data/file") {
-    const FileLayout layout = client_.RunTask(client_.core->LocateFile(path)).value();
-    std::vector<ChunkId> chunk_ids;
-    chunk_ids.reserve(layout.extents.size());
-    for (const auto& extent : layout.extents) chunk_ids.push_back(extent.chunk_id);
-    return chunk_ids;
-  }
-
-  bool HasPendingStripe() { return !GetState().GetStripes().GetPendingStripeIds().empty(); }
-
-  bool WaitForPendingStripe() {
-    return WaitUntil([&] { return HasPendingStripe(); });
-  }
-
-  bool WaitForParity(const std::string& path = "/data/file") {
-    const std::vector<ChunkId> chunk_ids = ListChunkIds(path);
-    return WaitUntil([&] {
-      return !HasPendingStripe() && std::ranges::all_of(chunk_ids, [&](ChunkId chunk_id) {
-        return GetState().GetStripes().FindCommittedStripe(chunk_id) != nullptr;
-      });
-    });
-  }
-
-  // Waits until the disks hold three files of each of `data_count` chunks and of the parity.
-  bool WaitForExactFiles(size_t data_count) {
-    return WaitUntil([&] {
-      size_t file_count = 0;
-      for (const ServerNode* node : SelectNodes()) {
-        file_count += std::ranges::count_if(node->disks.front()->ListFiles(), [](const auto& path) {
-          return path.starts_with("replicas/");
-        });
-      }
-      return !HasPendingStripe() &&
-             file_count ==
-                 kReplicaCount * (data_count + 2 * GetState().GetStripes().GetStripeCount());
-    });
-  }
-
-  Nodes ListHolders(ChunkId chunk_id) {
-    Nodes nodes;
-    for (const Replica replica : GetState().GetChunks().GetReplicas(chunk_id)) {
-      nodes.push_back(
-          &cluster_->GetNode(GetState().GetServers().GetServerOfDisk(replica.disk_index).name));
-    }
-    return nodes;
-  }
-
-  // Flips a bit of the same block in every file of the chunk, and returns the number of files.
-  int DamageAllReplicas(ChunkId chunk_id) {
-    int file_count = 0;
-    for (const ServerNode* node : SelectNodes()) {
-      for (const std::string& path : node->disks.front()->ListFiles()) {
-        if (!path.starts_with(absl::StrFormat("replicas/%016x", chunk_id))) continue;
-        EXPECT_OK(node->disks.front()->FlipBit(path, 10'000));
-        ++file_count;
-      }
-    }
-    return file_count;
-  }
-
-  Stripe GetFirstStripe() {
-    const ChunkId chunk_id = ListChunkIds().front();
-    return *GetState().GetStripes().FindCommittedStripe(chunk_id);
-  }
-
-  void SetRepairRate(double rate) {
-    ASSERT_OK(Administer(
-        [&](auto& request) { request.mutable_update_background_policy()->set_repair_rate(rate); }));
-  }
-
-  void ExpectContent() {
-    ASSERT_OK_AND_ASSIGN(const Buffer bytes, client_.RunTask(client_.core->ReadFile("/data/file")));
-    EXPECT_TRUE(bytes.GetView() == content_.GetView());
-  }
-
-  void UseSlowLinks() {
-    options_.bandwidth.host_bandwidth = 12'500'000;
-    options_.bandwidth.rack_bandwidth = 12'500'000;
-  }
-};
-
-TEST_F(ParityTest, CreatesNoStripesByDefault) {
-  options_.master.parity_interval = MasterSettings().parity_interval;
+TEST_F(ParityTest, CreatesNoStripesOnTooFewServers) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
   StartCluster(8);
   GetWorld().RunFor(1min);
   EXPECT_EQ(GetState().GetStripes().GetStripeCount(), 0);
+  EXPECT_THAT(FetchStatus().parity().inactive_reason(), HasSubstr("too few"));
+}
+
+TEST_F(ParityTest, RequestStartsStripeThatIsNotFull) {
+  options_.master.parity_interval = 1h;
+  StartCluster(8);
+  GetWorld().RunFor(10min);
+  EXPECT_EQ(FetchStatus().parity().chunks_without_parity(), 8);
+  proto::GetClusterStatusRequest request;
+  request.set_starts_encoding(true);
+  ASSERT_OK(client_.RunTask(client_.core->GetClusterStatus(request)).status());
+  ASSERT_TRUE(WaitForParity());
+  const proto::ClusterStatus::Parity parity = FetchStatus().parity();
+  EXPECT_EQ(parity.bytes_without_parity(), 0);
+  EXPECT_EQ(parity.bytes_with_parity(), 8 * kMiB);
+  EXPECT_EQ(parity.overhead_bytes(), parity.stripes() * 2 * kMiB);
+  EXPECT_EQ(CheckFile(/*verify_data=*/false).bytes_without_parity, 0);
 }
 
 TEST_F(ParityTest, EncodesAndRebuildsLostCopysetWithinCap) {
@@ -130,8 +68,46 @@ TEST_F(ParityTest, ReadsLostChunkBeforeItIsRebuilt) {
   CutPower(ListHolders(ListChunkIds().front()));
   ExpectContent();
   GetWorld().RunFor(30s);
-  ASSERT_GT(FetchStatus().chunks().unavailable(), 0);
+  const proto::ClusterStatus::Chunks chunks = FetchStatus().chunks();
+  EXPECT_GT(chunks.recoverable(), 0);
+  EXPECT_EQ(chunks.unavailable() + chunks.lost(), 0);
   ExpectContent();
+  for (const bool verify_data : {false, true}) {
+    const FileCheck check = CheckFile(verify_data);
+    ASSERT_THAT(check.recoverable_ranges, SizeIs(testing::Gt(0)));
+    EXPECT_EQ(check.recoverable_ranges.front().offset, 0);
+    EXPECT_THAT(check.unavailable_ranges, IsEmpty());
+    EXPECT_THAT(check.lost_ranges, IsEmpty());
+  }
+  ASSERT_OK_AND_ASSIGN(const FileChecksum checksum, client_.RunTask(client_.core->ComputeChecksum(
+                                                        "/data/file", {1, kToEndOfFile})));
+  EXPECT_EQ(checksum.crc32c, ComputeCrc32c(content_.GetView().substr(1)));
+}
+
+TEST_F(ParityTest, ReadsBlockWhoseDamageIsNotLogged) {
+  options_.master.control.scrub_period = 24h;
+  StartCluster(16);
+  ASSERT_TRUE(WaitForParity());
+  SetRepairRate(0);
+  ASSERT_EQ(DamageAllReplicas(ListChunkIds()[0]), 3);
+  ExpectContent();
+  const FileCheck check = CheckFile(/*verify_data=*/true);
+  ASSERT_THAT(check.recoverable_ranges, SizeIs(1));
+  EXPECT_EQ(check.recoverable_ranges.front().length, kBlockBytes);
+  EXPECT_THAT(check.lost_ranges, IsEmpty());
+}
+
+TEST_F(ParityTest, RebuildsBeforeTheHoldersAreDead) {
+  options_.master.control.dead_timeout = 5min;
+  options_.master.control.mass_silence_fraction = 0.5;
+  StartCluster(16);
+  ASSERT_TRUE(WaitForParity());
+  CutPower(ListHolders(ListChunkIds().front()));
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().recoverable() > 0; }));
+  EXPECT_TRUE(WaitForStatus([](const auto& status) {
+    return status.chunks().recoverable() + status.chunks().unavailable() == 0;
+  }));
+  EXPECT_EQ(FetchStatus().chunkservers().dead(), 0);
 }
 
 TEST_F(ParityTest, RebuildsBlockThatDataAndParityHaveLost) {
@@ -152,6 +128,10 @@ TEST_F(ParityTest, ReportsLossOfMoreMembersThanParity) {
   for (const ChunkId chunk_id : stripe.GetDataChunkIds().first(3)) DamageAllReplicas(chunk_id);
   GetWorld().RunFor(2min);
   EXPECT_EQ(FetchStatus().chunks().lost(), 3);
+  EXPECT_EQ(FetchStatus().chunks().recoverable(), 0);
+  const FileCheck check = CheckFile(/*verify_data=*/true);
+  EXPECT_THAT(check.lost_ranges, SizeIs(3));
+  EXPECT_THAT(check.recoverable_ranges, IsEmpty());
   EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(client_.core->ReadFile("/data/file")).status()));
 }
 
@@ -206,7 +186,7 @@ TEST_F(ParityTest, MergesNarrowStripesAndReleasesDeletedMembers) {
   ASSERT_OK(WriteFile("/data/other"));
   ASSERT_TRUE(WaitForParity("/data/other"));
   ASSERT_GT(GetFirstStripe().GetDataChunkIds().size(), 8);
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/other", {.purge = true})));
+  ASSERT_OK(Purge("/data/other"));
   EXPECT_TRUE(WaitForExactFiles(8));
   CutPower(ListHolders(ListChunkIds().front()));
   ASSERT_TRUE(WaitForRepair(3));

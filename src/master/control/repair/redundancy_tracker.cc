@@ -160,8 +160,14 @@ bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
 void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_surplus(counters_.GetCount(Redundancy::kSurplus));
   counts.set_single_replica(counters_.GetCount(Redundancy::kOneRack));
-  counts.set_lost(counters_.GetCount(Redundancy::kLost));
-  counts.set_unavailable(counters_.GetCount(Redundancy::kNoLiveRack) + counts.lost());
+  const StripeOutages::Counts& outages = stripe_outages_.GetCounts();
+  const uint64_t absent_count =
+      counters_.GetCount(Redundancy::kNoLiveRack) + counters_.GetCount(Redundancy::kLost);
+  const uint64_t unassessed_count = scanner_.CountUnassessedChunks();
+  counts.set_lost(counters_.GetCount(Redundancy::kLost) - outages.restorable_count);
+  // The chunks that are still to be assessed may include other members of the same stripes.
+  counts.set_recoverable(unassessed_count == 0 ? outages.recoverable_count : 0);
+  counts.set_unavailable(absent_count - (unassessed_count == 0 ? outages.readable_count : 0));
   counts.set_lost_for_backup(std::ranges::count_if(
       unreferenced_lost_chunk_ids_,
       [&](ChunkId chunk_id) { return context_.GetState().GetBackupHolds().IsHeld(chunk_id); }));
@@ -171,12 +177,12 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
                                        ? counters_.GetCount(Redundancy::kReconciling)
                                        : context_.GetChunks().GetChunkCount();
   uint64_t count = counters_.GetCount(Redundancy::kTwoRacks) + counts.single_replica() +
-                   counts.unavailable() + unchecked_count;
+                   absent_count + unchecked_count;
   counts.set_under_replicated(count);
   counts.set_max_missing_racks(
       unchecked_count > 0 ? kStandardRedundancy.GetCopyCount()
                           : scanner_.ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
-  count += scanner_.CountUnassessedChunks();
+  count += unassessed_count;
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
 }
 
@@ -218,6 +224,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   const ChunkRecord* record = chunks.FindChunk(chunk_id);
   lost_chunk_ids_.erase(chunk_id);
   unreferenced_lost_chunk_ids_.erase(chunk_id);
+  stripe_outages_.RemoveMember(chunk_id);
   if (record == nullptr || record->length == 0) {
     UpdateQueue(chunk_id, 0, std::nullopt);
     counters_.SetRedundancy(GetChunkSlot(chunk_id), Redundancy::kFull);
@@ -228,25 +235,38 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
 
   if (!busy_chunk_ids_.contains(chunk_id)) backoffs_.ReviseBackoff(chunk_id, std::nullopt);
   ChunkAssessment assessment = ComputeAssessment(chunk_id);
-  if (assessment.redundancy == Redundancy::kLost) lost_chunk_ids_.insert(chunk_id);
-  // Such a chunk is only held for an older state of the masters, and no file has lost data.
-  if (assessment.redundancy == Redundancy::kLost && record->is_sealed &&
-      record->referenced_bytes == 0) {
-    assessment.redundancy = Redundancy::kFull;
-    unreferenced_lost_chunk_ids_.insert(chunk_id);
-  }
-  // Repair does not wait for a dead server, but its silence is no evidence of a loss.
-  if (assessment.redundancy == Redundancy::kLost &&
-      HasReplicaOnDeadServer(chunks.GetReplicas(chunk_id), context_.GetServers())) {
-    assessment.redundancy = Redundancy::kNoLiveRack;
-  }
-  counters_.SetRedundancy(GetChunkSlot(chunk_id), assessment.redundancy);
+  counters_.SetRedundancy(GetChunkSlot(chunk_id),
+                          RecordRedundancy(chunk_id, *record, assessment.redundancy));
   if (!record->is_sealed) assessment.request.reset();
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
     assessment.request->preferred_destination.reset();
   }
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
+}
+
+Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record,
+                                               Redundancy redundancy) {
+  if (redundancy < Redundancy::kNoLiveRack) return redundancy;
+  const bool is_lost = redundancy == Redundancy::kLost;
+  if (is_lost) lost_chunk_ids_.insert(chunk_id);
+  // Repair does not wait for a dead server, but its silence is no evidence of a loss.
+  if (is_lost &&
+      HasReplicaOnDeadServer(context_.GetChunks().GetReplicas(chunk_id), context_.GetServers())) {
+    redundancy = Redundancy::kNoLiveRack;
+  }
+  const bool is_referenced = !record.is_sealed || record.referenced_bytes > 0;
+  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
+    stripe_outages_.AddMember(chunk_id,
+                              {stripe->stripe_id, stripe->parity_count, redundancy, is_referenced});
+    // Without a parity or vacant member, the stripe is degraded, but no file is unreadable.
+    return is_referenced ? redundancy : Redundancy::kTwoRacks;
+  }
+  if (is_referenced || !is_lost) return redundancy;
+  // Such a chunk is only held for an older state of the masters, and no file has lost data.
+  if (context_.GetChunks().GetOwner(chunk_id) != kStripeOwner)
+    unreferenced_lost_chunk_ids_.insert(chunk_id);
+  return Redundancy::kFull;
 }
 
 ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {

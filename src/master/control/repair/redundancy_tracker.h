@@ -12,6 +12,7 @@
 #include "master/control/repair/repair_backoffs.h"
 #include "master/control/repair/repair_queue.h"
 #include "master/control/repair/repair_scheduler.h"
+#include "master/control/repair/stripe_outages.h"
 #include "proto/administration.pb.h"
 #include "proto/chunkserver.pb.h"
 
@@ -68,6 +69,8 @@ class RedundancyTracker {
   // The chunks whose latest assessment is kLost, including those that no file uses.
   const absl::btree_set<ChunkId>& GetLostChunkIds() const { return lost_chunk_ids_; }
 
+  const StripeOutages& GetStripeOutages() const { return stripe_outages_; }
+
   // True while changes that may queue chunks are not assessed yet.
   bool HasUrgentWork() const;
 
@@ -80,6 +83,8 @@ class RedundancyTracker {
   Task<> LoadSurplusChunks();
   void AssessChunks();
   void RefreshChunk(ChunkId chunk_id);
+  // Updates the lost chunks and stripe outages, and returns the value under which the chunk counts.
+  Redundancy RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record, Redundancy redundancy);
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
   bool IsSlowInPlace(const RepairRequest& request) const;
@@ -93,6 +98,7 @@ class RedundancyTracker {
   DiskScanner scanner_;
   RepairBackoffs backoffs_;
   RedundancyCounters counters_;
+  StripeOutages stripe_outages_;
 
   // Disks whose chunks did not fit into the queue.
   absl::btree_set<DiskIndex> overflowed_disks_;

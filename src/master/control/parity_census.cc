@@ -1,0 +1,83 @@
+#include "master/control/parity_census.h"
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kPagesPerStep = 16;
+constexpr size_t kPagesPerSlice = 8 * kPagesPerStep;
+
+}  // namespace
+
+Task<> ParityCensus::CountContinuously() {
+  size_t scanned_count = 0;
+  for (size_t work_count = 1; context_.IsActive(); ++work_count) {
+    if (!has_scanned_table_) {
+      CountPage(scanned_count++);
+      has_scanned_table_ =
+          scanned_count * kSlotsPerPage >= context_.GetChunks().GetRecords().GetSize();
+    } else if (!changed_page_indexes_.empty()) {
+      CountPage(changed_page_indexes_.extract(changed_page_indexes_.begin()).value());
+    } else {
+      co_await change_.Wait(context_.GetTime() + LeaderContext::kMaxWaitTime);
+      work_count = 0;
+      continue;
+    }
+    if (work_count % kPagesPerSlice == 0) {
+      co_await context_.EndSlice();
+    } else if (work_count % kPagesPerStep == 0) {
+      co_await context_.EndStep();
+    }
+  }
+}
+
+void ParityCensus::RecordChunkChange(ChunkId chunk_id) {
+  changed_page_indexes_.insert(GetChunkSlot(chunk_id) / kSlotsPerPage);
+  change_.NotifyOne();
+}
+
+bool ParityCensus::LacksParity(ChunkSlot slot) const {
+  const ChunkTable& chunks = context_.GetChunks();
+  return chunks.IsSlotUsed(slot) && chunks.GetRecords()[slot].is_sealed &&
+         chunks.GetRecords()[slot].referenced_bytes > 0 &&
+         !context_.GetState().GetStripes().IsCommittedMember(chunks.GetChunkId(slot));
+}
+
+void ParityCensus::FillStatus(proto::ClusterStatus::Parity& parity) const {
+  const StripeTable& stripes = context_.GetState().GetStripes();
+  parity.set_pending_stripes(stripes.GetPendingStripeIds().size());
+  parity.set_stripes(stripes.GetStripeCount() - parity.pending_stripes());
+  parity.set_is_counting(!has_scanned_table_ || !changed_page_indexes_.empty());
+  if (!has_scanned_table_) return;
+  parity.set_chunks_without_parity(totals_.unprotected_count);
+  parity.set_bytes_without_parity(totals_.unprotected_bytes);
+  parity.set_bytes_with_parity(totals_.protected_bytes);
+  parity.set_overhead_bytes(totals_.stripe_bytes + totals_.held_bytes);
+}
+
+void ParityCensus::CountPage(size_t page_index) {
+  const ChunkTable& chunks = context_.GetChunks();
+  Counts counts;
+  for (size_t index = 0; index < kSlotsPerPage; ++index) {
+    const auto slot = static_cast<ChunkSlot>(page_index * kSlotsPerPage + index);
+    if (!chunks.IsSlotUsed(slot)) continue;
+    const ChunkRecord& record = chunks.GetRecords()[slot];
+    const ChunkId chunk_id = chunks.GetChunkId(slot);
+    if (LacksParity(slot)) {
+      ++counts.unprotected_count;
+      counts.unprotected_bytes += record.length;
+    } else if (record.is_sealed && record.referenced_bytes > 0) {
+      counts.protected_bytes += record.length;
+    } else if (chunks.GetOwner(chunk_id) == kStripeOwner) {
+      const bool is_member = context_.GetState().GetStripes().IsCommittedMember(chunk_id);
+      (is_member ? counts.stripe_bytes : counts.held_bytes) += record.length;
+    }
+  }
+  if (page_index >= pages_.size()) pages_.resize(page_index + 1);
+  for (const auto field : {&Counts::unprotected_count, &Counts::unprotected_bytes,
+                           &Counts::protected_bytes, &Counts::stripe_bytes, &Counts::held_bytes}) {
+    totals_.*field += counts.*field - pages_[page_index].*field;
+  }
+  pages_[page_index] = counts;
+}
+
+}  // namespace rackfs

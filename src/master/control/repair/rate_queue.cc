@@ -1,0 +1,38 @@
+#include "master/control/repair/rate_queue.h"
+
+namespace rackfs {
+namespace {
+
+// A transfer starts only with this fraction of the rate that its narrowest resource allows.
+constexpr double kMinRateFraction = 0.3;
+// All waiters together hold at most this fraction of a resource, so they cannot block each other.
+constexpr double kMaxHeldFraction = 0.65;
+constexpr Duration kHolderPollInterval = 20ms;
+constexpr Duration kPollInterval = 100ms;
+
+}  // namespace
+
+Task<absl::StatusOr<uint64_t>> RateQueue::ReserveRate(ResourceList resources,
+                                                      FractionSource get_fraction) {
+  const double capacity = GetMinCapacity(resources);
+  while (true) {
+    CO_RETURN_IF_ERROR(context_.CheckActive());
+    CO_ASSIGN_OR_RETURN(const double fraction, get_fraction());
+    const auto min_rate = static_cast<uint64_t>(capacity * fraction * kMinRateFraction);
+    if (const uint64_t rate = budget_.GetAvailableRate(resources, fraction); rate > min_rate) {
+      budget_.ReserveRate(resources, rate);
+      co_return rate;
+    }
+    if (held_rates_.GetAvailableRate(resources, fraction * kMaxHeldFraction) <= min_rate) {
+      co_await context_.Sleep(kPollInterval);
+      continue;
+    }
+    held_rates_.ReserveRate(resources, min_rate);
+    budget_.GetPlannedRates().ReserveRate(resources, min_rate);
+    co_await context_.Sleep(kHolderPollInterval);
+    budget_.GetPlannedRates().ReleaseRate(resources, min_rate);
+    held_rates_.ReleaseRate(resources, min_rate);
+  }
+}
+
+}  // namespace rackfs

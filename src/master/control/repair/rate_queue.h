@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "master/control/leader_context.h"
+#include "master/control/repair/bandwidth_budget.h"
+
+namespace rackfs {
+
+// Reserves rates for the short requests of encoding and compaction, and for rebuilds. These need
+// many resources at once, which queued copies would never leave free. A waiter therefore holds a
+// planned rate, which keeps new copies from taking it.
+//
+// Thread ownership: belongs to the runtime of `context`. Lifetime: `context` and `budget` must
+// outlive it, and it must outlive its calls.
+class RateQueue {
+ public:
+  // Returns the fraction of each capacity that may be used now, or an error that ends the wait.
+  using FractionSource = std::function<absl::StatusOr<double>()>;
+
+  RateQueue(LeaderContext& context, BandwidthBudget& budget) : context_(context), budget_(budget) {}
+
+  // Returns a rate that the caller releases with BandwidthBudget::ReleaseRate(). Also fails at the
+  // end of the term.
+  Task<absl::StatusOr<uint64_t>> ReserveRate(ResourceList resources, FractionSource get_fraction);
+
+ private:
+  LeaderContext& context_;
+  BandwidthBudget& budget_;
+  // The planned rates of the waiters.
+  RateLedger held_rates_;
+};
+
+}  // namespace rackfs

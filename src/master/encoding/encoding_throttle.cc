@@ -1,0 +1,101 @@
+#include "master/encoding/encoding_throttle.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kLimitLifetime = 1s;
+constexpr double kUtilizationWeight = 0.3;
+
+// A job takes the background share of one server's link. The number of jobs for each server falls
+// linearly between these two utilizations.
+constexpr double kIdleUtilization = 0.15;
+constexpr double kBusyUtilization = 0.35;
+constexpr double kIdleJobsPerServer = 1.0 / 2;
+constexpr double kBusyJobsPerServer = 1.0 / 16;
+// Each job sends about one request a second through the leader.
+constexpr size_t kMaxJobCount = 1024;
+
+struct ClusterCapacity {
+  size_t server_count = 0;
+  // The bytes per second that the disks, links and uplinks together allow.
+  uint64_t bandwidth = 0;
+};
+
+ClusterCapacity ComputeCapacity(const LeaderContext& context) {
+  const DiskCatalog& catalog = context.GetCatalog();
+  std::vector<uint64_t> server_rates(context.GetServers().GetServerCount());
+  std::vector<uint64_t> rack_rates(context.GetServers().GetRackCount());
+  ClusterCapacity capacity;
+  for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
+    const DiskView& view = catalog.GetDisk(disk);
+    if (!view.IsInService()) continue;
+    const BandwidthSettings bandwidths = catalog.GetBandwidths(disk);
+    uint64_t& server_rate = server_rates[view.server];
+    uint64_t& rack_rate = rack_rates[view.rack];
+    if (server_rate == 0) ++capacity.server_count;
+    const uint64_t disk_rate =
+        std::min(bandwidths.disk_bandwidth,
+                 bandwidths.host_bandwidth - std::min(bandwidths.host_bandwidth, server_rate));
+    server_rate += disk_rate;
+    capacity.bandwidth += std::min(
+        disk_rate, bandwidths.rack_bandwidth - std::min(bandwidths.rack_bandwidth, rack_rate));
+    rack_rate += disk_rate;
+  }
+  return capacity;
+}
+
+}  // namespace
+
+EncodingThrottle::JobId EncodingThrottle::AddJob() {
+  job_ids_.insert(next_job_id_);
+  return next_job_id_++;
+}
+
+void EncodingThrottle::RemoveJob(JobId job_id) { job_ids_.erase(job_id); }
+
+bool EncodingThrottle::HasFreeSlot() {
+  RefreshLimit();
+  return job_ids_.size() < job_limit_ && GetPolicyFraction() > 0;
+}
+
+double EncodingThrottle::GetRateFraction(JobId job_id) {
+  RefreshLimit();
+  const bool is_active =
+      job_ids_.size() <= job_limit_ ||
+      std::cmp_less(std::distance(job_ids_.begin(), job_ids_.find(job_id)), job_limit_);
+  return is_active ? GetPolicyFraction() : 0;
+}
+
+double EncodingThrottle::GetPolicyFraction() const {
+  const LeaderContext& context = term_.GetContext();
+  if (!context.AllowsChanges() || term_.GetMonitor().IsRepairHeld() ||
+      term_.HasWaitingUrgentRepairs() || is_rebuild_waiting_()) {
+    return 0;
+  }
+  const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();
+  return rackfs::GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
+}
+
+void EncodingThrottle::RefreshLimit() {
+  const LeaderContext& context = term_.GetContext();
+  if (context.GetTime() < limit_expiry_) return;
+  // An average from before a pause says nothing about the present load.
+  const double weight = context.GetTime() - kLimitLifetime < limit_expiry_ ? kUtilizationWeight : 1;
+  limit_expiry_ = context.GetTime() + kLimitLifetime;
+  const ClusterCapacity capacity = ComputeCapacity(context);
+  const proto::ClusterStatus::Traffic& traffic = term_.GetMonitor().GetTraffic();
+  const double utilization = static_cast<double>(traffic.client_read() + traffic.client_write()) /
+                             static_cast<double>(capacity.bandwidth + 1);
+  client_utilization_ = std::lerp(client_utilization_, std::min(utilization, 1.0), weight);
+  const double load = std::clamp(
+      (client_utilization_ - kIdleUtilization) / (kBusyUtilization - kIdleUtilization), 0.0, 1.0);
+  const double job_count = std::lerp(kIdleJobsPerServer, kBusyJobsPerServer, load) *
+                           static_cast<double>(capacity.server_count);
+  job_limit_ = std::clamp<size_t>(static_cast<size_t>(job_count), 1, kMaxJobCount);
+}
+
+}  // namespace rackfs

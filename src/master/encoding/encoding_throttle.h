@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include <absl/container/btree_set.h>
+
+#include "master/control/leader_term.h"
+
+namespace rackfs {
+
+// Decides which encoding jobs may transfer. All yield to repair. Under client load only the oldest
+// continue, but at their full rate, because slow streams would need many more seeks.
+//
+// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it.
+class EncodingThrottle {
+ public:
+  using JobId = uint64_t;
+
+  // Encoding pauses while `is_rebuild_waiting` returns true.
+  EncodingThrottle(LeaderTerm& term, std::function<bool()> is_rebuild_waiting)
+      : term_(term), is_rebuild_waiting_(std::move(is_rebuild_waiting)) {}
+
+  JobId AddJob();
+  void RemoveJob(JobId job_id);
+
+  // True if another job could transfer now.
+  bool HasFreeSlot();
+
+  // Returns the fraction of the background capacity that the job may use now.
+  double GetRateFraction(JobId job_id);
+
+ private:
+  double GetPolicyFraction() const;
+  // Updates `job_limit_` unless it is recent.
+  void RefreshLimit();
+
+  LeaderTerm& term_;
+  const std::function<bool()> is_rebuild_waiting_;
+  absl::btree_set<JobId> job_ids_;
+  JobId next_job_id_ = 0;
+  // The moving average of the share of the cluster's bandwidth that clients use.
+  double client_utilization_ = 0;
+  size_t job_limit_ = 1;
+  TimePoint limit_expiry_ = TimePoint::min();
+};
+
+}  // namespace rackfs

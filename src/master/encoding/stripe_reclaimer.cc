@@ -1,0 +1,135 @@
+#include "master/encoding/stripe_reclaimer.h"
+
+#include <algorithm>
+
+#include "common/metrics.h"
+#include "master/control/placement/writable_space.h"
+#include "master/encoding/stripe_placement.h"
+
+namespace rackfs {
+namespace {
+
+// A stripe is replaced once this part of its data members is vacant, or one has been for this long.
+constexpr size_t kVacancyDivisor = 16;
+constexpr Duration kReplacementAge = kMaxVacancyAge - 10 * 24h;
+// The rest is for gc.deletion_delay, and for the repair that a removal may have to wait for.
+constexpr Duration kRemovalAge = kMaxVacancyAge - 2 * 24h;
+
+constexpr Duration kScanInterval = 250ms;
+constexpr size_t kStripesPerSlice = 32;
+constexpr size_t kMaxRemovalCount = 32;
+
+// True if the disks have confirmed that they lack every replica, as after a restore of the masters.
+bool IsDeletedEverywhere(const LeaderContext& context, ChunkId chunk_id) {
+  return std::ranges::all_of(context.GetChunks().GetReplicas(chunk_id), [](const Replica& replica) {
+    return replica.state == ReplicaState::kMissing;
+  });
+}
+
+class StripeReclaimer {
+ public:
+  StripeReclaimer(LeaderTerm& term, bool is_encoding_enabled)
+      : context_(term.GetContext()),
+        outages_(term.GetTracker().GetStripeOutages()),
+        is_encoding_enabled_(is_encoding_enabled),
+        removals_(context_.runtime) {}
+
+  Task<> ReclaimContinuously() {
+    while (co_await context_.Sleep(kScanInterval)) {
+      if (!context_.AllowsChanges()) continue;
+      co_await RemoveVacantStripes();
+      co_await RemoveUndecodableStripes();
+      co_await removals_.Join();
+    }
+  }
+
+ private:
+  const StripeTable& GetStripes() const { return context_.GetState().GetStripes(); }
+
+  Task<> RemoveVacantStripes() {
+    if (GetStripes().GetVacancies().empty()) co_return;
+    const bool is_nearly_full = IsNearlyFull(context_);
+    for (std::pair<int64_t, StripeId> cursor = {INT64_MIN, 0}; context_.IsActive();) {
+      const auto entry = GetStripes().GetVacancies().upper_bound(cursor);
+      if (entry == GetStripes().GetVacancies().end()) break;
+      cursor = *entry;
+      const Stripe& stripe = *GetStripes().FindStripe(cursor.second);
+      const bool is_urgent = is_nearly_full || GetVacancyAge(context_, stripe) >= kRemovalAge;
+      if (!is_urgent && is_encoding_enabled_) break;
+      if ((is_urgent || HasExcessVacancy(context_, stripe)) && !IsNeededForDecoding(stripe)) {
+        removals_.Spawn(RemoveStripe(stripe.stripe_id));
+      }
+      co_await EndStripe();
+    }
+  }
+
+  Task<> RemoveUndecodableStripes() {
+    for (ChunkId cursor = 0; context_.IsActive();) {
+      const auto entry = outages_.GetMembers().upper_bound(cursor);
+      if (entry == outages_.GetMembers().end()) break;
+      cursor = entry->first;
+      const Stripe* stripe = GetStripes().FindStripe(entry->second.stripe_id);
+      if (stripe != nullptr &&
+          outages_.CountLostMembers(stripe->stripe_id) > stripe->parity_count &&
+          std::ranges::count_if(stripe->chunk_ids, [&](ChunkId chunk_id) {
+            return IsDeletedEverywhere(context_, chunk_id);
+          }) > stripe->parity_count) {
+        removals_.Spawn(RemoveStripe(stripe->stripe_id));
+      }
+      co_await EndStripe();
+    }
+  }
+
+  // True if a file depends on the stripe, or would after one more failure.
+  bool IsNeededForDecoding(const Stripe& stripe) const {
+    return !stripe.IsPending() && std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId id) {
+      return context_.GetChunks().FindChunk(id)->referenced_bytes > 0 &&
+             ListGoodDisks(context_, id).size() <= 1;
+    });
+  }
+
+  Task<> EndStripe() {
+    co_await removals_.WaitForCapacity(kMaxRemovalCount);
+    if (++examined_count_ % kStripesPerSlice == 0) co_await context_.EndSlice();
+  }
+
+  Task<> RemoveStripe(StripeId stripe_id) {
+    static auto& removals = GetCounter("rackfs_master_removed_stripes_total",
+                                       "Stripes that were removed without a replacement");
+    proto::ClusterCommand command;
+    command.mutable_remove_stripe()->set_stripe_id(stripe_id);
+    if ((co_await context_.Propose(std::move(command))).ok()) removals.Increment();
+  }
+
+  LeaderContext& context_;
+  const StripeOutages& outages_;
+  const bool is_encoding_enabled_;
+  TaskGroup removals_;
+  size_t examined_count_ = 0;
+};
+
+}  // namespace
+
+Duration GetVacancyAge(const LeaderContext& context, const Stripe& stripe) {
+  if (!stripe.vacancy_unix_ms) return 0s;
+  return std::chrono::milliseconds(
+      std::clamp<int64_t>(context.liveness.GetClusterTimeMs() - *stripe.vacancy_unix_ms, 0,
+                          ToMilliseconds(kMaxVacancyAge)));
+}
+
+bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe) {
+  if (!stripe.vacancy_unix_ms) return false;
+  const std::span<const ChunkId> data_ids = stripe.GetDataChunkIds();
+  const size_t vacant_count = std::ranges::count(data_ids, kStripeOwner, [&](ChunkId chunk_id) {
+    return context.GetChunks().GetOwner(chunk_id);
+  });
+  return vacant_count * kVacancyDivisor >= data_ids.size() ||
+         GetVacancyAge(context, stripe) >= kReplacementAge;
+}
+
+Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled) {
+  StripeReclaimer reclaimer(term, is_encoding_enabled);
+  co_await reclaimer.ReclaimContinuously();
+}
+
+}  // namespace rackfs

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "master/control/leader_term.h"
+
+// The rules by which stripes release their deleted members; see docs/design/parity.md.
+
+namespace rackfs {
+
+// No deleted member is stored for longer.
+inline constexpr Duration kMaxVacancyAge = 90 * 24h;
+
+// Returns the time since the first member of `stripe` became vacant, or zero if none is.
+Duration GetVacancyAge(const LeaderContext& context, const Stripe& stripe);
+
+// True if `stripe` has so many or so old vacant members that it is to be replaced.
+bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe);
+
+// Removes the stripes whose vacant members cannot wait for a replacement, and those that can never
+// decode again. Their other members then have no parity until they are encoded anew. Returns after
+// the end of the term. `term` must outlive the call.
+Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled);
+
+}  // namespace rackfs
