@@ -3,7 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
 
-add_library(rackfs_library SHARED $<TARGET_OBJECTS:rackfs_client>)
+add_library(rackfs_library SHARED $<TARGET_OBJECTS:rackfs_client> $<TARGET_OBJECTS:rackfs_mirror>)
 target_link_libraries(rackfs_library PRIVATE rackfs_client INTERFACE absl::statusor Threads::Threads)
 target_include_directories(rackfs_library INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_features(rackfs_library INTERFACE cxx_std_20)

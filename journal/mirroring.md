@@ -3,7 +3,7 @@
 Problem: `rclone sync` between two gateways copied an unchanged snapshot in full. A mirror must recognize unchanged content, send only appended bytes, and
 find 100 changes among a million files in 5 s. An inode of a small file should later fit in 160 bytes, and 8 bytes cost 8 GB at a billion files.
 
-The first two decisions are built. The others are a design, and their figures are estimates.
+Only the chosen options were built. The figures of the others are estimates.
 
 ## Identity of content
 
@@ -41,12 +41,49 @@ The opaque ETag and `diff` now use the version. Unequal versions prove nothing, 
 | **A bounded table of changes** | About 24 bytes and a name per change | 100 | A mirror that falls behind it must list everything once |
 | A snapshot that only copies before a write, kept between passes | The changed inodes and their ancestors | 100 and their ancestors | Each mirror slows every write below its root, and holds replaced data while it is down |
 
-The table is chosen, because it costs an inode nothing and can replace `DirectoryHistory` and `ListMovedFiles`. Level 4 needs:
+The table is chosen, because it costs an inode nothing. Two things differ from its first design:
 
-1. `FileTree` appends (sequence, file id, parent id, name) for each link, unlink and change. Repeated writes to a file keep one record. Records are bounded and charged by team,
-   so one team cannot evict those of another. `TreeCopier` bypasses `FileTree`, so a linked directory stands for everything below it.
-2. A cursor of cluster id, restore epoch and sequence. After a restore, a cursor beyond the restored state is an error. An evicted cursor asks for a full comparison.
-3. One instant. Reading records until none is new never ends in a busy tree. A pass instead holds a snapshot that only copies before a write, and queries
-   return its preserved inode, or else the live one, with the live id and retention lock. It ends with the session, and its creation is one command.
+- **It is not replicated.** Each master derives it from the log, as it does the `DirectoryHistory`, so it adds nothing to snapshots or to their load time. A master that has
+  loaded a snapshot answers "the root was replaced", and the mirror lists everything once. Only the set of tracked teams is replicated, because each record takes a version from the
+  replicated counter. A team that nobody mirrors pays one comparison for each change.
+- **It returns paths with their present state, not operations.** Replaying renames needs every record in order, and none may be merged. With paths, a repeated write keeps one record,
+  a lost record can only mean "list this subtree", and the first run, the fallback and the incremental run are one algorithm.
 
-The destination keeps the cursor, and for each file the source's id and versions and its own version. A file with another version of its own was changed by someone else.
+A model by file id could skip the listing of a renamed directory. It was dropped: a directory can leave the tree, change and return between two pages, and the client cannot tell that
+the first page omitted those changes.
+
+## One instant
+
+My first assumption was that reading records until none is new never ends in a busy tree. It is enough that one page holds all remaining records, because a page is atomic.
+A page lists a new directory of under 1,000 entries itself, so that a stream of new directories cannot keep the mirror one listing behind.
+
+That gives the metadata of an instant. Its content stays readable by id after a rename, an append, a replacement or a deletion, but not after a write in place.
+
+| Option | Assessment |
+|---|---|
+| Start over when a file was rewritten | Never ends for a database. Remains as the fallback, for purges and exceeded limits |
+| Copy such a file as of a later time | Two files of a database would be of different instants |
+| A tree snapshot for each run | 1.4 s of the masters for a million files, a second tree's quota, and write access. It also drops ids and locks |
+| A snapshot that only copies before a write | Every rule of `TreeCopier`, garbage collection and the snapshot format would get a second case |
+| **A hold: copy a file to a staging file of the session before its first rewrite** | Chosen. Staging files already have a format, a quota and an end |
+
+The instant is a query, and the hold is a mutation, so they cannot coincide. The hold therefore first keeps every rewritten version, and a second mutation narrows it to the instant,
+a few milliseconds later.
+
+## State
+
+- **A database at the mirror's host** can disagree with the destination after a kill or a restore, and ties the mirror to a host.
+- **Attributes at the destination.** Chosen. `mirror.origin` is published with the file and costs about 70 bytes there. `mirror.state` has a version of each tree, with the
+  invariant that a path which has changed in neither since is equal. A kill, a restore of the destination, two concurrent runs and a foreign deletion all only add changed
+  paths, so there is no lock and no journal.
+
+Directories have no origin, because the S3 gateway prunes only directories without attributes. A renamed directory is inferred from the majority of its files.
+
+A failback finds files without an origin at the first site. Their versions come from the counter of which the second site's state holds a value, so a higher one is a change
+that was never mirrored. Any restore of the source stops the mirror, also one that has lost nothing, since the masters do not know where their lost history ended.
+
+## Appends at the destination
+
+- **Append in place** shows a part of the new bytes, and cannot set the origin in the same step.
+- **Publish a concatenation** moves the old file to the trash. A 1 TB log that is mirrored each minute would exhaust any quota within an hour.
+- **`AppendStagingFile`.** Chosen: one mutation that extends the file and sets its attributes.

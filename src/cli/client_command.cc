@@ -42,13 +42,22 @@ void SetClientAction(Command& command, std::function<absl::Status(Client&)> acti
   });
 }
 
+const std::optional<uint64_t>& AddBandwidthLimitOption(Command& command) {
+  return command.AddRateOption("--bwlimit",
+                               "Limit for all file data of the command, such as 50MB/s or 1Gbit");
+}
+
+absl::Status SetBandwidthLimit(std::optional<uint64_t> rate, ClientConfig& config) {
+  if (rate == 0) return absl::InvalidArgumentError("--bwlimit must be at least 1B/s");
+  config.max_bytes_per_second = rate.value_or(0);
+  return absl::OkStatus();
+}
+
 void SetTransferAction(Command& command, std::function<absl::Status(Client&, uint64_t)> action) {
-  const auto& rate = command.AddRateOption(
-      "--bwlimit", "Limit for all file data of the command, such as 50MB/s or 1Gbit");
+  const auto& rate = AddBandwidthLimitOption(command);
   SetClientConfigAction(
       command, [&rate, action = std::move(action)](ClientConfig config) -> absl::Status {
-        if (rate == 0) return absl::InvalidArgumentError("--bwlimit must be at least 1B/s");
-        config.max_bytes_per_second = rate.value_or(0);
+        RETURN_IF_ERROR(SetBandwidthLimit(rate, config));
         config.fails_fast_on_overload = false;
         ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
         return action(*client, config.max_bytes_per_second);

@@ -19,6 +19,9 @@ void SetClientConfigAction(Command& command, std::function<absl::Status(ClientCo
                            ClientConfigLoader load_config = LoadClientConfig);
 void SetClientAction(Command& command, std::function<absl::Status(Client&)> action);
 
+const std::optional<uint64_t>& AddBandwidthLimitOption(Command& command);
+absl::Status SetBandwidthLimit(std::optional<uint64_t> rate, ClientConfig& config);
+
 // Like SetClientAction(), with --bwlimit. `action` also receives that limit, or zero without one.
 void SetTransferAction(Command& command,
                        std::function<absl::Status(Client&, uint64_t max_bytes_per_second)> action);

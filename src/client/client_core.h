@@ -169,6 +169,10 @@ class ClientCore {
   Task<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
       proto::AdministrationRequest request);
 
+  // For the requests that have no method of their own.
+  Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request);
+  Task<absl::StatusOr<proto::MutationResponse>> ApplyMutation(proto::MutationRequest request);
+
   // Makes operations wait instead of failing early with kOverloaded. For a caller that bounds its
   // own concurrency and cannot pass a retryable error on.
   Task<absl::Status> DisableEarlyRefusals();

@@ -40,6 +40,19 @@ std::vector<FileRange> SubtractRanges(const std::vector<FileRange>& ranges,
                                       const std::vector<FileRange>& holes);
 uint64_t SumRangeLengths(const std::vector<FileRange>& ranges);
 
+// Each range between two holes costs a commit and an extent, so a copy stores shorter ones as
+// zeros.
+inline constexpr uint64_t kMinHoleBytes = uint64_t{1} << 20;
+
+// Returns what a staging file with `gaps` lacks of a source with `size` bytes and `holes`.
+inline std::vector<FileRange> ListMissingRanges(const FileGaps& gaps, uint64_t size,
+                                                const std::vector<FileRange>& holes) {
+  std::vector<FileRange> ranges = gaps.holes;
+  ranges.insert(ranges.end(), gaps.lost_ranges.begin(), gaps.lost_ranges.end());
+  if (gaps.file.size < size) ranges.push_back({gaps.file.size, size - gaps.file.size});
+  return SubtractRanges(ranges, holes);
+}
+
 Task<absl::StatusOr<FileGaps>> FindFileGaps(ClientContext& context, FileId file_id);
 
 // Returns the gaps, but not all holes, of those `sources` that have a lost range. Ignores the ones

@@ -124,6 +124,15 @@ Task<absl::StatusOr<ListPage>> ClientCore::ListPathEntries(uint64_t file_id) {
   return QueryListPage(*context_, std::move(request));
 }
 
+Task<absl::StatusOr<proto::QueryResponse>> ClientCore::SendQuery(proto::QueryRequest request) {
+  co_return co_await context_->masters.SendQuery(std::move(request));
+}
+
+Task<absl::StatusOr<proto::MutationResponse>> ClientCore::ApplyMutation(
+    proto::MutationRequest request) {
+  co_return co_await context_->session.ApplyMutation(std::move(request));
+}
+
 Task<absl::StatusOr<proto::MovedFiles>> ClientCore::ListMovedFiles(proto::ListMovedFiles listing) {
   proto::QueryRequest request;
   *request.mutable_list_moved_files() = std::move(listing);

@@ -5,6 +5,7 @@
 
 #include "metadata/changes/directory_history.h"
 #include "metadata/changes/removal_history.h"
+#include "metadata/changes/tree_tracking.h"
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/namespace/extent_store.h"
 #include "metadata/namespace/inode_table.h"
@@ -20,13 +21,17 @@ struct Tables {
   // Returns a number above all earlier ones, even those that a restore of an older state has
   // forgotten. Session ids, key ids, file versions and link sequences are such numbers.
   uint64_t IssueSequence() {
+    return last_sequence = std::max(last_sequence + 1, GetEpochStartSequence());
+  }
+
+  uint64_t GetEpochStartSequence() const {
     uint64_t min_sequence = uint64_t{cluster.GetEpoch()} << 55;
     // Two restores of one state can have the same epoch, but not the same time in seconds. The time
     // leaves half of the range below kReadOnlyKeyFlag for counting.
     if (cluster.HasFeatureLevel(kFeatureLevel3)) {
       min_sequence |= (cluster.GetRestoreEpoch() << 21) % (kReadOnlyKeyFlag / 2);
     }
-    return last_sequence = std::max(last_sequence + 1, min_sequence);
+    return min_sequence;
   }
 
   ClusterState cluster;
@@ -37,6 +42,7 @@ struct Tables {
   absl::btree_set<uint32_t> delegation_groups;
   DirectoryHistory directory_history;
   RemovalHistory removal_history;
+  TreeTracking tree_tracking;
   ExtentStore extents{cluster};
   InodeTable inodes;
   // Includes released inodes, and those that tree snapshots have yet to copy.

@@ -21,6 +21,7 @@ void AddUploadCommands(Command& root);
 // diff, checksum, locate
 void AddInspectionCommands(Command& root);
 void AddDiffCommand(Command& root);
+void AddSyncCommand(Command& root);
 void AddChecksumCommand(Command& root);
 void AddFsckCommand(Command& root);
 void AddAuditCommand(Command& root);

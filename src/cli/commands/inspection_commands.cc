@@ -49,6 +49,7 @@ void AddLocateCommand(Command& root) {
 
 void AddInspectionCommands(Command& root) {
   AddDiffCommand(root);
+  AddSyncCommand(root);
   AddChecksumCommand(root);
   AddLocateCommand(root);
 }

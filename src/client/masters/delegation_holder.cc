@@ -20,6 +20,7 @@ constexpr Duration kLeaderTimeout = 3 * kDelegationPollDelay;
 
 // Returns zero unless `request` changes the content of a file that it names by id.
 FileId GetChangedFileId(const proto::MutationRequest& request) {
+  if (request.has_append_staging_file()) return request.append_staging_file().file_id();
   return (request.has_truncate() ? request.truncate().file() : request.commit().file()).file_id();
 }
 

@@ -25,8 +25,6 @@ std::string GetSourceIdentity(const std::string& local_path) {
          std::filesystem::weakly_canonical(local_path, ignored_error).string();
 }
 
-// Each range between two holes costs a commit and an extent, so short holes are stored as zeros.
-constexpr uint64_t kMinHoleBytes = 1 * kMiB;
 constexpr size_t kMaxHoleCount = size_t{1} << 18;
 
 // Returns the holes in the `size` bytes from the position of `file`, relative to that position.

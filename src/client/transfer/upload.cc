@@ -181,12 +181,9 @@ class Upload {
       CO_RETURN_IF_ERROR((co_await executor_.StartOperation(core_.Truncate(file, size_))).status());
     }
     for (int pass_count = 0;; ++pass_count) {
-      CO_ASSIGN_OR_RETURN(FileGaps gaps,
+      CO_ASSIGN_OR_RETURN(const FileGaps gaps,
                           co_await executor_.StartOperation(core_.FindFileGaps(file_id)));
-      std::vector<FileRange> ranges = std::move(gaps.holes);
-      ranges.insert(ranges.end(), gaps.lost_ranges.begin(), gaps.lost_ranges.end());
-      if (gaps.file.size < size_) ranges.push_back({gaps.file.size, size_ - gaps.file.size});
-      ranges = SubtractRanges(ranges, description_.holes);
+      std::vector<FileRange> ranges = ListMissingRanges(gaps, size_, description_.holes);
       if (pass_count == 0) {
         const uint64_t present_bytes = size_ - SumRangeLengths(ranges);
         if (present_bytes > 0) RACKFS_COVERAGE_PROBE("upload.resumed");

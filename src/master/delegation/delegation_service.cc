@@ -240,6 +240,10 @@ void DelegationService::AddTargets(const proto::MutationRequest& mutation,
     // The writer cannot tell which of its own delegations a path affects, so none is exempt.
     targets.push_back({file, file.file_id() == 0 ? 0 : mutation.session_id()});
   }
+  if (mutation.has_append_staging_file()) {
+    targets.emplace_back(Target{{}, mutation.session_id()})
+        .file.set_file_id(mutation.append_staging_file().file_id());
+  }
   if (const FileId file_id = mutation.concatenate().staging_file_id(); file_id != 0) {
     targets.emplace_back().file.set_file_id(file_id);
   }

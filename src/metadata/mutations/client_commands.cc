@@ -81,6 +81,7 @@ absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& 
 }
 
 bool IsAllowedForReadOnlyKey(const proto::MutationRequest& request) {
+  if (request.has_hold_tree()) return true;
   const proto::SetLock& change = request.set_lock();
   return request.has_set_lock() &&
          (change.is_test() || change.lock().mode() != proto::FileLock::MODE_EXCLUSIVE);
@@ -196,6 +197,7 @@ uint64_t CountCommittedBytes(const proto::MutationRequest& request) {
 void EndSession(Tables& tables, SessionId session_id, int64_t time_unix_ms) {
   if (tables.sessions.FindSession(session_id) == nullptr) return;
   tables.locks.ReleaseSessionLocks(session_id);
+  EndSessionHolds(tables, session_id);
   tables.sessions.RemoveSession(session_id);
   tables.cluster.ReleaseSessionChunks(session_id);
   const auto& staging = tables.inodes.GetIndexes().session_staging;

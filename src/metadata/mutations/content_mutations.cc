@@ -262,6 +262,40 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
   return absl::OkStatus();
 }
 
+absl::Status Mutation::AppendStagingFile(const proto::AppendStagingFile& request) {
+  proto::FileReference reference;
+  reference.set_file_id(request.file_id());
+  ASSIGN_OR_RETURN(const ResolvedFile file, ResolveUnlockedFile(reference));
+  if (file.state != InodeState::kLinked) {
+    return absl::InvalidArgumentError("file_id must not be a staging file");
+  }
+  proto::Concatenate concatenation;
+  for (const auto& [file_id, version] :
+       {std::pair(request.file_id(), request.expected_version()),
+        std::pair(request.staging_file_id(), request.expected_staging_version())}) {
+    proto::Concatenate::Source& source = *concatenation.add_sources();
+    source.mutable_file()->set_file_id(file_id);
+    source.set_expected_version(version);
+  }
+  ASSIGN_OR_RETURN(const ResolvedFile staging_file,
+                   ResolveStagingFile(tables_, caller_, request.staging_file_id()));
+  ASSIGN_OR_RETURN(const ConcatenationPlan plan, PlanConcatenation(concatenation, ExtentList()));
+  const StagingCharge staged = SumStagingCharges({staging_file.slot}, file.team_id);
+  RETURN_IF_ERROR(tables_.teams.CheckQuota(
+      file.team_id, GetGrowthCharge(tables_.inodes[file.slot], plan.size).active - staged.active,
+      -staged.trashed));
+  ASSIGN_OR_RETURN(EncodedAttributes attributes,
+                   EncodeAttributes(request.set_attributes(), tables_.inodes[file.slot].attributes,
+                                    request.removed_attribute_keys()));
+
+  ReplaceContent(file.slot, plan, /*is_rewrite=*/false);
+  tree_.ReleaseInode(staging_file.slot);
+  tree_.SetAttributes(file.slot, std::move(attributes));
+  tree_.ModifyInode(file.slot).modification_time_unix_ns = request.modification_time_unix_ns();
+  SetContentResult(file);
+  return absl::OkStatus();
+}
+
 absl::Status Mutation::Concatenate(const proto::Concatenate& request) {
   std::optional<InodeSlot> prepared_slot;
   if (const FileId file_id = request.step().prepared_file_id(); file_id != 0) {
@@ -328,8 +362,8 @@ absl::Status Mutation::ExtendPreparedFile(const proto::Concatenate& request,
   return absl::OkStatus();
 }
 
-void Mutation::ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan) {
-  tree_.ModifyContent(slot, /*is_rewrite=*/true, [&](ExtentList& list) {
+void Mutation::ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan, bool is_rewrite) {
+  tree_.ModifyContent(slot, is_rewrite, [&](ExtentList& list) {
     ExtentList old_list = std::exchange(list, tables_.extents.BuildList(plan));
     tables_.extents.ClearList(old_list);
   });

@@ -85,6 +85,10 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
       return RevokeAccessKey(request.revoke_access_key());
     case Request::kSetLock:
       return SetLock(request.set_lock());
+    case Request::kHoldTree:
+      return HoldTree(tables_, tree_, caller_, session_id_, request.hold_tree());
+    case Request::kAppendStagingFile:
+      return AppendStagingFile(request.append_staging_file());
     case Request::kOpenSession:
     case Request::kCloseSession:
     case Request::OPERATION_NOT_SET:

@@ -82,6 +82,7 @@ class Mutation {
   absl::Status CheckNoData(InodeSlot slot, uint64_t offset, uint64_t length) const;
   void SetContentResult(const ResolvedFile& file);
   absl::Status Truncate(const proto::Truncate& request);
+  absl::Status AppendStagingFile(const proto::AppendStagingFile& request);
   absl::Status Concatenate(const proto::Concatenate& request);
   // `prepared` is the result of the previous step, or empty.
   absl::StatusOr<ConcatenationPlan> PlanConcatenation(const proto::Concatenate& request,
@@ -91,7 +92,7 @@ class Mutation {
   // Stores that of a later one. The final step will discard `part_slots`.
   absl::Status ExtendPreparedFile(const proto::Concatenate& request, const ConcatenationPlan& plan,
                                   InodeSlot slot, std::vector<InodeSlot> part_slots);
-  void ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan);
+  void ReplaceContent(InodeSlot slot, const ConcatenationPlan& plan, bool is_rewrite = true);
   absl::Status CheckSessionStagingCount() const;
   absl::Status UpdateFile(const proto::UpdateFile& request);
 

@@ -50,6 +50,7 @@ void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name)
     inode.GetDirectory().move_time_unix_ns = inode.change_time_unix_ns;
   }
   AttachInode(slot, InodeState::kLinked);
+  RecordTreeChange(tables_, slot, ChangeHistory::Kind::kLinked);
 }
 
 void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {
@@ -79,6 +80,7 @@ void FileTree::ReleaseInode(InodeSlot slot) {
 }
 
 Inode& FileTree::ModifyInode(InodeSlot slot) {
+  RecordTreeChange(tables_, slot, ChangeHistory::Kind::kModified);
   tables_.copier.PreserveInode(slot);
   return RecordChange(slot);
 }
@@ -113,6 +115,7 @@ void FileTree::ChangeExtents(InodeSlot slot, absl::FunctionRef<void(ExtentList&)
 
 void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
                              absl::FunctionRef<void(ExtentList&)> change) {
+  if (is_rewrite) CopyHeldFile(tables_, *this, slot);
   Inode& inode = ModifyInode(slot);
   FileContent& file = inode.GetFile();
   ChangeExtents(slot, change);
@@ -162,6 +165,7 @@ void FileTree::DetachInode(InodeSlot slot) {
   if (state == InodeState::kTrashed) StoreReplacementTime(tables_, slot);
   const InodeSlot parent_slot = inodes[slot].parent;
   tables_.copier.PreserveInode(slot);
+  RecordTreeChange(tables_, slot, ChangeHistory::Kind::kUnlinked);
   AddUsage(slot, -inodes[slot].GetUsage());
   inodes.DetachInode(slot);
   if (state != InodeState::kLinked) return;

@@ -342,6 +342,9 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::Query
     case Request::kListMovedFiles:
       return ListMovedFiles(tables, caller, request.list_moved_files(),
                             *response.mutable_moved_files());
+    case Request::kListTreeChanges:
+      return ListTreeChanges(tables, caller, request.list_tree_changes(),
+                             *response.mutable_tree_changes());
     case Request::kLookupExtents:
       return query.LookupExtents(request.lookup_extents());
     case Request::kListStagingFiles:

@@ -52,6 +52,7 @@ class Loader : public SnapshotLoader {
       return MakeSnapshotError("exactly the first record must be the header");
     }
     if (record.has_header()) return LoadHeader(record.header());
+    RETURN_IF_ERROR(LoadTreeTracking(record.tree_tracking(), *tables_));
     expected_record_count_ = record.record_count();
     for (const proto::StoredTeam& team : record.teams()) RETURN_IF_ERROR(LoadTeam(team));
     for (const proto::StoredSession& session : record.sessions()) {

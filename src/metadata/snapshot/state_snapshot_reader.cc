@@ -104,6 +104,7 @@ class Reader : public SnapshotReader {
         delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
         removals_(tables.removal_history.GetRemovals()),
         evicted_removal_version_(tables.removal_history.GetEvictedVersion()),
+        tree_tracking_(EncodeTreeTracking(tables.tree_tracking)),
         teams_(tables.teams.CaptureTeams()),
         session_shards_(tables.sessions.CaptureShards()),
         segments_(tables.extents.CaptureSegments()),
@@ -121,6 +122,7 @@ class Reader : public SnapshotReader {
         return static_cast<char>(RecordKind::kCluster) + *cluster_record;
       }
       record.set_record_count(record_count_);
+      if (tree_tracking_.ByteSizeLong() > 0) *record.mutable_tree_tracking() = tree_tracking_;
       is_finished_ = true;
     }
     std::string bytes(1, static_cast<char>(RecordKind::kMetadata));
@@ -187,6 +189,7 @@ class Reader : public SnapshotReader {
   std::vector<uint32_t> delegation_groups_;
   std::deque<RemovalHistory::Removal> removals_;
   uint64_t evicted_removal_version_;
+  proto::StoredTreeTracking tree_tracking_;
   TeamTable::Teams::Capture teams_;
   SessionTable::Shards::Capture session_shards_;
   ExtentStore::Segments::Capture segments_;

@@ -36,6 +36,8 @@ bool IsCleanupRequest(const Request& request) {
       return request.remove().purge();
     case Request::kTruncate:
       return request.truncate().size() == 0 && request.truncate().set_attributes().empty();
+    case Request::kHoldTree:
+      return request.hold_tree().held_version() == 0;
     case Request::kSetLock:
       return request.set_lock().lock().mode() == proto::FileLock::MODE_UNLOCKED;
     default:
@@ -73,6 +75,8 @@ TeamId FindChargedTeam(const Tables& tables, TeamId caller, const Request& reque
                  : find_by_id(request.concatenate().staging_file_id());
     case Request::kTruncate:
       return find_by_reference(request.truncate().file());
+    case Request::kAppendStagingFile:
+      return find_by_id(request.append_staging_file().file_id());
     case Request::kCreateDirectory:
       return find_by_path(request.create_directory().path());
     case Request::kRename:

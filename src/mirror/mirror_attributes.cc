@@ -1,0 +1,138 @@
+#include "mirror/mirror_attributes.h"
+
+#include <array>
+#include <charconv>
+#include <span>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include "common/crc32c.h"
+
+namespace rackfs::mirror {
+namespace {
+
+constexpr std::string_view kMirrorPrefix = "mirror.";
+constexpr const char* kOriginAttribute = "mirror.origin";
+constexpr const char* kStateAttribute = "mirror.state";
+
+constexpr std::array kOriginFields = {&FileOrigin::history_id,     &FileOrigin::file_id,
+                                      &FileOrigin::version,        &FileOrigin::rewrite_version,
+                                      &FileOrigin::size,           &FileOrigin::own_rewrite_version,
+                                      &FileOrigin::property_crc32c};
+constexpr std::array kStateFields = {&MirrorState::source_history_id,
+                                     &MirrorState::source_epoch_start_version,
+                                     &MirrorState::source_directory_id,
+                                     &MirrorState::source_version,
+                                     &MirrorState::source_max_change_time_unix_ns,
+                                     &MirrorState::destination_directory_id,
+                                     &MirrorState::destination_version,
+                                     &MirrorState::exclusion_crc32c,
+                                     &MirrorState::deletes_extraneous};
+
+// The value is the format version 1 and the fields in hexadecimal, separated by spaces.
+template <typename Record, size_t FieldCount>
+std::string EncodeRecord(const Record& record,
+                         const std::array<uint64_t Record::*, FieldCount>& fields) {
+  std::string value = "1";
+  for (const auto field : fields) absl::StrAppend(&value, " ", absl::Hex(record.*field));
+  return value;
+}
+
+template <typename Record, size_t FieldCount>
+std::optional<Record> FindRecord(const FileInfo& file, const char* key,
+                                 const std::array<uint64_t Record::*, FieldCount>& fields) {
+  const auto attribute = file.attributes.find(key);
+  if (attribute == file.attributes.end()) return std::nullopt;
+  const std::vector<absl::string_view> words = absl::StrSplit(attribute->second, ' ');
+  if (words.size() != FieldCount + 1 || words[0] != "1") return std::nullopt;
+  Record record;
+  for (size_t index = 0; index < FieldCount; ++index) {
+    const absl::string_view word = words[index + 1];
+    const auto [end, error] = std::from_chars(word.begin(), word.end(), record.*fields[index], 16);
+    if (error != std::errc() || end != word.end()) return std::nullopt;
+  }
+  return record;
+}
+
+Attributes SelectAttributes(Attributes attributes, bool is_rewritten) {
+  std::erase_if(attributes, [&](const auto& attribute) {
+    return attribute.first.starts_with(kMirrorPrefix) ||
+           (is_rewritten && attribute.first.starts_with("digest."));
+  });
+  // The gateway omits the user metadata of an object whose digest is present but outdated.
+  if (is_rewritten && attributes.contains("s3.digest")) attributes["s3.digest"] = "0";
+  return attributes;
+}
+
+Attributes SelectCopyAttributes(const FileInfo& source, const FileInfo& copy) {
+  return SelectAttributes(source.attributes,
+                          source.rewrite_version != 0 || copy.rewrite_version != 0);
+}
+
+uint32_t ComputePropertyCrc32c(int64_t modification_time_unix_ns, const Attributes& attributes) {
+  std::string text = absl::StrCat(modification_time_unix_ns);
+  for (const auto& [key, value] : attributes) {
+    absl::StrAppend(&text, " ", key.size(), " ", value.size(), " ", key, value);
+  }
+  return ExtendCrc32c(0, text);
+}
+
+}  // namespace
+
+std::optional<FileOrigin> FileOrigin::FindInFile(const FileInfo& file) {
+  const std::optional<FileOrigin> origin = FindRecord(file, kOriginAttribute, kOriginFields);
+  // A write either extends the file or changes `rewrite_version`.
+  if (origin && origin->own_rewrite_version == file.rewrite_version && origin->size <= file.size) {
+    return origin;
+  }
+  return std::nullopt;
+}
+
+bool FileOrigin::IsUnchanged(const FileInfo& file) const {
+  return size == file.size &&
+         property_crc32c ==
+             ComputePropertyCrc32c(file.modification_time_unix_ns, SelectMirroredAttributes(file));
+}
+
+std::optional<MirrorState> MirrorState::FindInDirectory(const FileInfo& directory) {
+  return FindRecord(directory, kStateAttribute, kStateFields);
+}
+
+Attributes MirrorState::EncodeAttribute() const {
+  return {{kStateAttribute, EncodeRecord(*this, kStateFields)}};
+}
+
+Attributes SelectMirroredAttributes(const FileInfo& source) {
+  return SelectAttributes(source.attributes, source.rewrite_version != 0);
+}
+
+bool HasEqualProperties(const FileInfo& source, const FileInfo& destination) {
+  return source.modification_time_unix_ns == destination.modification_time_unix_ns &&
+         SelectCopyAttributes(source, destination) == SelectMirroredAttributes(destination);
+}
+
+FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source,
+                              const FileInfo& destination) {
+  FileUpdate update = {.set_attributes = SelectCopyAttributes(source, destination),
+                       .modification_time_unix_ns = source.modification_time_unix_ns};
+  for (const auto& [key, value] : destination.attributes) {
+    if (!key.starts_with(kMirrorPrefix) && !update.set_attributes.contains(key)) {
+      update.removed_attribute_keys.push_back(key);
+    }
+  }
+  if (source.is_directory) return update;
+  const FileOrigin origin = {
+      source_history_id,
+      source.file_id,
+      source.version,
+      source.rewrite_version,
+      source.size,
+      destination.rewrite_version,
+      ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes)};
+  update.set_attributes[kOriginAttribute] = EncodeRecord(origin, kOriginFields);
+  return update;
+}
+
+}  // namespace rackfs::mirror

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "rackfs/types.h"
+
+// What a mirror stores in the attributes of its destination. Each is written in the same mutation
+// as the change that it describes, so no kill separates them.
+
+namespace rackfs::mirror {
+
+// The attribute `mirror.origin` of a file: the source file of which it is a copy.
+struct FileOrigin {
+  // Returns nullopt without the attribute, or if the file has been rewritten since it was set.
+  // Otherwise the first `size` bytes of `file` are the content of the source at `version`.
+  static std::optional<FileOrigin> FindInFile(const FileInfo& file);
+
+  // False if someone else has appended to the file, or changed its time or attributes.
+  bool IsUnchanged(const FileInfo& file) const;
+
+  uint64_t history_id = 0;
+  uint64_t file_id = 0;
+  uint64_t version = 0;
+  uint64_t rewrite_version = 0;
+  uint64_t size = 0;
+  // These two describe the copy.
+  uint64_t own_rewrite_version = 0;
+  uint64_t property_crc32c = 0;
+};
+
+// The attribute `mirror.state` of the destination directory. A path that has changed in neither
+// tree after the two versions is equal in both.
+struct MirrorState {
+  static std::optional<MirrorState> FindInDirectory(const FileInfo& directory);
+  Attributes EncodeAttribute() const;
+
+  uint64_t source_history_id = 0;
+  uint64_t source_epoch_start_version = 0;
+  uint64_t source_directory_id = 0;
+  // Zero until a pass has succeeded.
+  uint64_t source_version = 0;
+  uint64_t source_max_change_time_unix_ns = 0;
+  // A snapshot of the destination has the attribute too, but another id.
+  uint64_t destination_directory_id = 0;
+  uint64_t destination_version = 0;
+  // The options that decide what is equal.
+  uint64_t exclusion_crc32c = 0;
+  uint64_t deletes_extraneous = 0;
+};
+
+// Returns the attributes that a copy of `source` must have, without those of the mirror. A
+// publication would revalidate the digests of a rewritten file, so those are invalidated.
+Attributes SelectMirroredAttributes(const FileInfo& source);
+
+// Compares the modification times and the mirrored attributes.
+bool HasEqualProperties(const FileInfo& source, const FileInfo& destination);
+
+// Returns the update that gives `destination` the properties of `source`, except for its retention
+// lock. A file also gets the FileOrigin that is valid once it has the content of `source`.
+FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source,
+                              const FileInfo& destination);
+
+}  // namespace rackfs::mirror
