@@ -139,6 +139,7 @@ def test_installation_creates_user_and_valid_units(package_file, tmp_path):
         dpkg --install {package_file}
         systemd-analyze verify rackfs-master@master1.service rackfs-chunkserver@store11.service
         systemd-analyze verify rackfs-s3@gateway.service rackfs-mount@root.service
+        systemd-analyze verify rackfs-sync@video.service
         runuser -u rackfs -- rackfs --version
         stat --format '%U %a' /var/lib/rackfs
         dpkg --purge rackfs""")
