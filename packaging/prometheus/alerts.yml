@@ -219,6 +219,13 @@ groups:
         annotations:
           summary: Less than 15% of the usable space is free.
 
+      - alert: RackfsSyncLagging
+        expr: time() - rackfs_sync_source_time_seconds > 2 * rackfs_sync_interval_seconds + 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The mirror at {{ $labels.instance }} lacks changes that are over an hour old.
+
       - alert: RackfsProcessDown
         expr: up{job=~"rackfs.*"} == 0
         for: 5m

@@ -123,6 +123,17 @@ def test_loss_of_all_masters_of_one_of_two_clusters_is_critical(tmp_path):
     check_firing_alerts(tmp_path, series, ["RackfsMastersNotScraped", "RackfsProcessDown"])
 
 
+@pytest.mark.parametrize("source_times, interval, expected_alerts", [
+    ("0+60x151", 60, []), ("60x151", 60, ["RackfsSyncLagging"]), ("60x151", 24 * 3600, [])])
+def test_lag_of_a_mirror_is_relative_to_its_interval(tmp_path, source_times, interval,
+                                                     expected_alerts):
+    series = (build_series("leader", HEALTHY_LEADER, {})
+              + build_series("mirror", {"rackfs_sync_interval_seconds": interval}, {}))
+    series.append({"series": add_target_labels("rackfs_sync_source_time_seconds", "mirror"),
+                   "values": source_times})
+    check_firing_alerts(tmp_path, series, expected_alerts)
+
+
 def test_rules_are_valid():
     subprocess.run([PROMTOOL, "check", "rules", "--lint-fatal", ALERT_RULES], check=True)
 

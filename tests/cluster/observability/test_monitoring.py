@@ -40,7 +40,8 @@ def read_audit_lines(cluster):
 
 
 def test_leader_exports_every_metric_of_the_alert_rules(cluster):
-    rule_names = set(re.findall(r"rackfs_\w*[a-z]\b", ALERT_RULES.read_text()))
+    # test_sync.py checks those of the mirror.
+    rule_names = set(re.findall(r"rackfs_(?!sync_)\w*[a-z]\b", ALERT_RULES.read_text()))
     # Some metrics exist only during a fault.
     cluster.start_nodes(*SMALL_CLUSTER)
     cluster.signal_nodes(rack="rack1")

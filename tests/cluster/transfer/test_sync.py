@@ -1,6 +1,7 @@
 """`rackfs sync` between two clusters without faults."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -12,7 +13,7 @@ import pytest
 from cluster_removal import remove_cluster
 from local_cluster import KIB, MIB, CommandLine, LocalCluster, generate_bytes, wait_until
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
-from monitoring import get_metrics
+from monitoring import ALERT_RULES, get_metrics
 from s3_gateway import Gateway
 from test_transfer_fidelity import append_crc32c
 from test_tree_updates import write_tree
@@ -318,6 +319,8 @@ def test_service_follows_changes_and_reports_its_lag(mirror):
             wait_until(lambda: get_metric("source_time_seconds") > stalled_time)
             mirror.check_equal_trees()
             assert get_metric("copied_bytes_total") == 3
+            rule_names = re.findall(r"rackfs_sync_(\w+)", ALERT_RULES.read_text())
+            assert rule_names and all(map(get_metric, rule_names))
         finally:
             os.kill(service.pid, signal.SIGTERM)
     assert service.returncode in (0, -signal.SIGTERM)
