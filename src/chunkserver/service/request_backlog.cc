@@ -21,7 +21,7 @@ bool RequestBacklog::TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t req
   }
   TeamRequests& requests = teams_[team_id];
   if (requests.size() < options_.max_team_request_count &&
-      requests.try_emplace(request_id, now + options_.lifetime).second) {
+      requests.try_emplace(request_id, now).second) {
     ++request_count_;
   }
   return true;
@@ -42,7 +42,8 @@ double RequestBacklog::ComputeLimit(TimePoint now) const {
 
 bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
   double factor = options_.max_excess_factor;
-  if (now < refusal_end_time_ || now - excess_start_time_ >= options_.max_excess_duration) {
+  const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration && late_request_time_ > excess_start_time_;
+  if (now < refusal_end_time_ || is_persistent) {
     factor = 1;
   } else if (recent_arrivals_.GetValue(now) >=
              options_.flood_factor * recent_completions_.GetValue(now)) {
@@ -56,7 +57,10 @@ void RequestBacklog::ExpireRequests(TimePoint now) {
   next_expiry_check_time_ = now + kExpiryCheckInterval;
   request_count_ = 0;
   for (auto& [team_id, requests] : teams_) {
-    absl::erase_if(requests, [now](const auto& request) { return request.second <= now; });
+    absl::erase_if(requests, [&](const auto& request) {
+      if (now - request.second > options_.max_latency) late_request_time_ = now;
+      return now - request.second >= options_.lifetime;
+    });
     request_count_ += requests.size();
   }
   std::erase_if(teams_, [](const auto& team) { return team.second.empty(); });

@@ -23,8 +23,10 @@ class RequestBacklog {
     double base_count = 0;
     Duration target_delay{};
     // Random arrivals and stalls exceed the limit below the capacity, too. The first refusal thus
-    // needs a backlog that has exceeded it for `max_excess_duration`, or `max_excess_factor` times,
-    // or `flood_factor` times while requests arrive that many times faster than they complete.
+    // needs a backlog that has exceeded it for `max_excess_duration` and has had a request older
+    // than `max_latency`; or exceeds it `max_excess_factor` times; or `flood_factor` times while
+    // requests arrive that many times faster than they complete.
+    Duration max_latency = 1s;
     Duration max_excess_duration = 3s;
     double max_excess_factor = 3;
     double flood_factor = 2;
@@ -46,7 +48,7 @@ class RequestBacklog {
   void ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id, bool has_run);
 
  private:
-  // Maps the id of each pending request to its expiry.
+  // Maps the id of each pending request to the time of its admission.
   using TeamRequests = absl::flat_hash_map<uint64_t, TimePoint>;
 
   double ComputeLimit(TimePoint now) const;
@@ -63,6 +65,8 @@ class RequestBacklog {
   size_t request_count_ = 0;
   // The last time at which the backlog was below the limit.
   TimePoint excess_start_time_;
+  // The last time at which a pending request was older than `max_latency`.
+  TimePoint late_request_time_ = TimePoint::min();
   TimePoint refusal_end_time_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
 };

@@ -42,6 +42,15 @@ TEST_F(RequestBacklogTest, ExcessOverTheLimitIsRefusedOnlyOnceItPersists) {
   EXPECT_EQ(OfferRequests(1, 1), 0);
 }
 
+TEST_F(RequestBacklogTest, PersistentExcessOfTimelyRequestsIsNotRefused) {
+  OfferRequests(1, 12);
+  for (uint64_t id = 1; id <= 100; ++id) {
+    now_ += 50ms;
+    backlog_.ReleaseRequest(now_, 1, id, /*has_run=*/false);
+    ASSERT_EQ(OfferRequests(1, 1), 1);
+  }
+}
+
 TEST_F(RequestBacklogTest, LimitGrowsWithTheCompletionRate) {
   OfferRequests(1, 100);
   ReleaseRequests(1, /*has_run=*/true);
