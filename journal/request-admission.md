@@ -13,6 +13,9 @@ The backlog limit of the client could not act:
 - The servers did refuse, once 96 MiB were queued. The client retried those refusals from a budget of 1,024, which such a slow client never exhausts.
   A refused write then asked for a credit, and so joined the queue of streams, which may last 20 s.
 
+Dense servers are the opposite case, by reading the code: their clients are three times faster, and one hot disk, on which reads waited up to 12 s in the
+simulation at 1,500 MB/s, collects 48 pending operations within seconds. The client then refuses requests for idle disks as well.
+
 A count is the wrong unit, and one client is the wrong scope: each of 50,000 clients can have a single request pending.
 
 ## Options
@@ -40,5 +43,9 @@ Simulated, reference hardware, 5 s before and 45 s after a rack loss, one seed f
 | The second, and a refused write tries another chain | 660, 1.8 | 680, 1.6 | 688, 1.6 | 2; 119 with another seed |
 
 Goodput rises under lower limits partly because reads, which cost a third, replace writes. In all rows the p99 comes from the first ten seconds; later it is near 1.3 s.
+
+Refusals below the capacity came from Poisson peaks and from the seconds after the rack loss. The first one therefore needs a flood, three times the limit,
+or an excess of 3 s with a request older than 1 s. That left between 0 and 80 of 6,700 requests refused at 560 MB/s, in runs whose p99 was 0.9 to 1.5 s.
+Suspending refusals for 2 s after a server had failed to answer removed most of them, but raised the p99 at 800 MB/s from 1.8 to 3.7 s, and was dropped.
 
 Counting twice the fair number of each other team's requests refused 32% of the lightest team's requests beside 52% of the busiest's, so it is now the fair number.

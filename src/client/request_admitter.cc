@@ -23,7 +23,7 @@ constexpr double kMaxStartsPerSecond = 1000;
 constexpr Duration kMaxStartDelay = 400ms;
 constexpr Duration kCallTimeout = 5s;
 // The longest wait for the first answer, and from then on for the others.
-constexpr Duration kAnswerTimeout = 500ms;
+constexpr Duration kAnswerTimeout = 300ms;
 constexpr Duration kLateAnswerTimeout = 10ms;
 
 }  // namespace
@@ -60,9 +60,9 @@ class RequestAdmitter::Admission {
     const auto reply = co_await admitter.rpc_.Call(
         kAdmitRequestMethod, target.address, target.request,
         {.deadline = admitter.runtime_.GetTime() + kAnswerTimeout, .lane = kControlLane});
-    // The wait of a write for a failed replica is no backlog of the other two.
+    // The wait for a failed replica is no backlog of the other two.
     if (const std::shared_ptr<Admission> self = admission.lock();
-        self && !reply.ok() && !IsOverloaded(reply.status()) && target.request.is_write()) {
+        self && !reply.ok() && !IsOverloaded(reply.status())) {
       self->ReleaseDisks();
     }
     co_return reply.status();

@@ -98,6 +98,7 @@ void RunBenchmark(const Options& options) {
   if (!options.keeps_rack) {
     for (ServerNode* node :
          cluster.GetNodesInRack(SimulatedCluster::GetRackName(load_options.host_count))) {
+      if (node == cluster.FindLeader()) absl::PrintF("the leader is in the lost rack\n");
       node->host->CutPower();
     }
   }

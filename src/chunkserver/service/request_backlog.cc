@@ -42,7 +42,8 @@ double RequestBacklog::ComputeLimit(TimePoint now) const {
 
 bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
   double factor = options_.max_excess_factor;
-  const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration && late_request_time_ > excess_start_time_;
+  const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration &&
+                             late_request_time_ > excess_start_time_;
   if (now < refusal_end_time_ || is_persistent) {
     factor = 1;
   } else if (recent_arrivals_.GetValue(now) >=

@@ -5,7 +5,8 @@
 namespace rackfs {
 namespace {
 
-// A refusal waits at most this long for the allocation of another chunk.
+// A refusal waits at most this long for another chunk, and not at all if it has already taken
+// longer.
 constexpr Duration kAllocationTimeout = 200ms;
 
 }  // namespace
@@ -22,7 +23,7 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> AdmitWrite(ClientContext& context,
   CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenChunk> lease, co_await acquire_chunk());
   absl::StatusOr<RequestAdmitter::Ticket> ticket =
       co_await admitter.AdmitRequest(lease->writer->GetChunk().replicas(), start_time);
-  if (ticket.ok()) co_return ticket;
+  if (ticket.ok() || context.runtime.GetTime() - start_time > kAllocationTimeout) co_return ticket;
 
   // Below the capacity of the cluster, only a few disks refuse.
   const auto other_lease = co_await StartTask(context.runtime, acquire_chunk())
