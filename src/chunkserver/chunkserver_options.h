@@ -18,6 +18,7 @@ struct ChunkserverSettings {
   Duration stall_timeout = 5s;
   Duration seek_time = 8ms;
   uint64_t memory_limit_bytes = 512 * kMiB;
+  uint64_t cache_bytes = 64 * kMiB;
   uint64_t disk_reserve_bytes = 256 * kMiB;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
