@@ -20,6 +20,16 @@ constexpr int kFailureTimeoutFactor = 12;
 // The longest time between probes, as a multiple of the stall timeout.
 constexpr int kProbeIntervalFactor = 2;
 
+// An operation is overdue after this time plus a multiple of the modelled duration of those that
+// run.
+constexpr Duration kOverdueDelay = 1s;
+constexpr int kOverdueFactor = 4;
+// A disk is slow while the balance is at least kMinSlowBalance. An idle disk has only its probes,
+// so the balance falls kSlowRecoveryDivisor times more slowly than it rises.
+constexpr Duration kMinSlowBalance = 2s;
+constexpr Duration kMaxSlowBalance = 8s;
+constexpr int kSlowRecoveryDivisor = 4;
+
 constexpr uint64_t kMaxReservePercent = 2;
 
 }  // namespace
@@ -159,6 +169,12 @@ proto::DiskHealth DiskMonitor::GetHealth(Duration max_failing_balance) {
   failing_balance_ += health.is_unhealthy() ? elapsed_time : -elapsed_time;
   failing_balance_ = std::clamp(failing_balance_, Duration(), max_failing_balance);
   health.set_failing_balance_seconds(failing_balance_ / 1s);
+  const bool is_overdue =
+      device_.GetLongestDelay() >
+      kOverdueDelay + kOverdueFactor * device_.GetQueue().GetScheduler().GetRunningDuration();
+  slow_balance_ += is_overdue ? elapsed_time : -elapsed_time / kSlowRecoveryDivisor;
+  slow_balance_ = std::clamp(slow_balance_, Duration(), kMaxSlowBalance);
+  health.set_is_slow(slow_balance_ >= kMinSlowBalance);
   return health;
 }
 

@@ -94,6 +94,8 @@ class DiskMonitor {
   Duration mean_wait_{};
   // See DiskHealth.failing_balance_seconds.
   Duration failing_balance_{};
+  // The time with an overdue operation, less a part of the other time.
+  Duration slow_balance_{};
   TimePoint sample_time_ = runtime_.GetTime();
   uint64_t probed_error_count_ = 0;
   TimePoint next_probe_time_;

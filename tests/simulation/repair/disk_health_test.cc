@@ -159,6 +159,25 @@ TEST_F(DiskHealthTest, LastReplicaBesideTwoHungDisksIsCopiedAfterTheOverdueTimeo
   EXPECT_EQ(FetchStatus().chunks().single_replica(), 0);
 }
 
+TEST_F(DiskHealthTest, RackRepairAvoidsADiskWhoseOperationsTakeSeconds) {
+  options_.chunkservers_per_rack = 1;
+  options_.disks_per_chunkserver = 4;
+  options_.master.control.scrub_period = ControlSettings().scrub_period;
+  StartCluster(96);
+  SimulatedDisk& slow_disk = *SelectNodes("chunkserver1-").front()->disks.front();
+  slow_disk.GetConditions().access_latency = 3s;
+  GetWorld().RunFor(12s);
+  const auto get_transferred_bytes = [&] {
+    return slow_disk.GetCounters().read_bytes + slow_disk.GetCounters().written_bytes;
+  };
+  const uint64_t initial_bytes = get_transferred_bytes();
+  const TimePoint start_time = GetWorld().GetTime();
+  CutPower(SelectNodes("chunkserver0-"));
+  ASSERT_TRUE(WaitForRepair(1));
+  EXPECT_LT(ToSeconds(GetWorld().GetTime() - start_time - options_.master.control.dead_timeout), 3);
+  EXPECT_LT(get_transferred_bytes() - initial_bytes, kMiB);
+}
+
 TEST_F(DiskHealthTest, DiskThatIsHealthyOnlyBetweenStallsIsReplaced) {
   options_.rack_count = 4;
   options_.chunkservers_per_rack = 1;

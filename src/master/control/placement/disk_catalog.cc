@@ -35,7 +35,8 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
   max_capacity_bytes_ = std::max(max_capacity_bytes_, view.capacity_bytes);
   UpdateUplinkBandwidths(stored_view, view);
 
-  const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full;
+  const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full ||
+                           stored_view.is_slow != view.is_slow;
   if (has_changed) IndexDisk(index, -1);
   stored_view = view;
   if (has_changed) IndexDisk(index, 1);

@@ -51,6 +51,8 @@ struct DiskView {
   // As of the latest heartbeat.
   bool is_full = false;
   bool is_unhealthy = false;
+  // Repair uses such a disk only if it has no other.
+  bool is_slow = false;
   // False for releases before 0.3.0, which fetch data at the whole rate of a copy.
   bool paces_by_file_size = true;
   // Zero if unknown.
@@ -152,7 +154,7 @@ class DiskCatalog {
   // The largest capacity, but at most four times the mean.
   uint64_t GetReferenceCapacity() const;
 
-  // Changes whenever the state or the writability of a disk changes.
+  // Changes whenever the state, the writability or `is_slow` of a disk changes.
   uint64_t GetVersion() const { return version_; }
 
  private:

@@ -32,6 +32,21 @@ constexpr double kHighMinRateFraction = 0.75;
 // Among otherwise equal destinations, the emptier one is chosen.
 constexpr double kUsedSpaceWeight = 0.1;
 
+template <typename Predicate>
+void EraseUnlessAll(DiskList& disks, Predicate predicate) {
+  if (std::ranges::all_of(disks, predicate)) return;
+  disks.erase(std::ranges::remove_if(disks, predicate).begin(), disks.end());
+}
+
+// A copy from a slow disk would run until its timeout, so that is the last resort.
+bool IsUsableSource(const DiskCatalog& catalog, const RepairRequest& request, DiskIndex source) {
+  const auto is_fast = [&](DiskIndex disk) {
+    return catalog.GetDisk(disk).IsReadable() && !catalog.GetDisk(disk).is_slow;
+  };
+  return is_fast(source) ||
+         (catalog.GetDisk(source).IsReadable() && std::ranges::none_of(request.sources, is_fast));
+}
+
 DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   if (!request.needs_all_sources) return {source};
   DiskList sources = request.sources;
@@ -129,7 +144,7 @@ std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
     }
     DiskList sources;
     std::ranges::copy_if(request.sources, std::back_inserter(sources),
-                         [&](DiskIndex disk) { return catalog_.GetDisk(disk).IsReadable(); });
+                         [&](DiskIndex disk) { return IsUsableSource(catalog_, request, disk); });
     choices.push_back({group, sources, CountUnusedDestinations(*group, sources.front())});
     for (const auto& [chunk_id, byte_count] : group->chunks) {
       choices.back().conflicts[chunk_id] = FindConflicts(*group, chunk_id);
@@ -207,7 +222,7 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
       blocked_groups.push_back(&group);
     } else if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
-    } else if (catalog_.GetDisk(source).IsReadable()) {
+    } else if (IsUsableSource(catalog_, *group.request, source)) {
       ConsiderCopies(group, source, best);
     }
   }
@@ -284,6 +299,7 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
                            });
       candidates = placement_.FindSubstituteCandidates(present_disks);
     }
+    EraseUnlessAll(candidates, [&](DiskIndex disk) { return catalog_.GetDisk(disk).is_slow; });
     if (request.avoided_destination) AvoidFailedDestination(request, candidates);
     const auto unusable = std::ranges::remove_if(group.used_destinations, [&](DiskIndex disk) {
       return !absl::c_linear_search(candidates, disk);
@@ -313,14 +329,10 @@ bool RepairScheduler::TryRecordCopy(const RepairGroup& group, ChunkId chunk_id,
 
 void RepairScheduler::AvoidFailedDestination(const RepairRequest& request,
                                              DiskList& candidates) const {
-  const auto erase_unless_all = [&](auto predicate) {
-    if (std::ranges::all_of(candidates, predicate)) return;
-    candidates.erase(std::ranges::remove_if(candidates, predicate).begin(), candidates.end());
-  };
   // The fault may be that of the disk's server or uplink.
   const RackIndex rack = catalog_.GetDisk(*request.avoided_destination).rack;
-  erase_unless_all([&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
-  erase_unless_all([&](DiskIndex disk) { return disk == request.avoided_destination; });
+  EraseUnlessAll(candidates, [&](DiskIndex disk) { return catalog_.GetDisk(disk).rack == rack; });
+  EraseUnlessAll(candidates, [&](DiskIndex disk) { return disk == request.avoided_destination; });
   if (request.failure_count < 2 || candidates.empty()) return;
   // Only the latest failure is known, so a fixed order could alternate between two bad racks.
   std::mt19937 generator(request.failure_count);
@@ -365,7 +377,7 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
   double max_capacity = 0;
   if (group.request->needs_all_sources) return max_capacity;
   for (const DiskIndex source : group.request->sources) {
-    if (!catalog_.GetDisk(source).IsReadable()) continue;
+    if (!IsUsableSource(catalog_, *group.request, source)) continue;
     const double source_capacity = GetMinCapacity(budget_.ListOutgoingResources(source));
     const bool has_choice = CountUnusedDestinations(group, source) > 0;
     for (const DiskIndex disk :
