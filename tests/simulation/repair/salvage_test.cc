@@ -84,7 +84,7 @@ TEST_F(SalvageTest, CopiesTheLastReplicaFromAServerThatReturnsAfterItsRetention)
   GetWorld().RunFor(1min);
   CutPowerOfOtherHolders(survivor);
   ASSERT_TRUE(WaitForStatus([](const auto& status) {
-    return status.chunkservers().dead() == 3 && status.chunks().unavailable() == 1;
+    return status.chunkservers().dead() == 4 && status.chunks().unavailable() == 1;
   }));
   // The next leader knows of the replica only from the log.
   cluster_->FindLeader()->process->Kill();
