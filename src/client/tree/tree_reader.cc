@@ -6,6 +6,7 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <future>
 #include <memory>
 
 #include "client/posix_attributes.h"
@@ -48,7 +49,14 @@ absl::StatusOr<TreeEntry> LocalTreeReader::GetRoot() const {
 
 TreeReader::PendingListing LocalTreeReader::StartListing(const std::string& path,
                                                          const TreeEntry& /*directory*/) const {
-  return [this, full_path = GetFullPath(path)] { return ListEntries(full_path); };
+  const auto listing = std::make_shared<std::promise<absl::StatusOr<std::vector<TreeEntry>>>>();
+  auto result = listing->get_future();
+  const absl::Status status = listing_jobs_.AddJob([this, listing, full_path = GetFullPath(path)] {
+    listing->set_value(ListEntries(full_path));
+    return absl::OkStatus();
+  });
+  if (!status.ok()) listing->set_value(status);
+  return [result = std::move(result)]() mutable { return result.get(); };
 }
 
 absl::StatusOr<std::vector<TreeEntry>> LocalTreeReader::ListEntries(

@@ -7,6 +7,7 @@
 #include <absl/status/statusor.h>
 
 #include "client/transfer/local_file_version.h"
+#include "client/tree/parallel_jobs.h"
 #include "client/tree/tree_path.h"
 #include "rackfs/client.h"
 
@@ -29,7 +30,7 @@ struct TreeEntry {
 
 // Lists the directories of one tree. Paths are relative to its root.
 //
-// Thread ownership: thread-safe. Lifetime: must outlive its pending listings.
+// Thread ownership: one thread starts the listings. Lifetime: must outlive its pending listings.
 class TreeReader {
  public:
   // Blocks, and returns all entries of a directory or an error. Call it at most once.
@@ -66,6 +67,8 @@ class LocalTreeReader final : public TreeReader {
   TreeEntry ReadEntry(int directory_descriptor, const char* name) const;
 
   const bool dereference_;
+  // The status of each entry is a system call, and on a spinning disk or NFS a wait.
+  mutable ParallelJobs listing_jobs_{/*thread_count=*/8};
 };
 
 // Lists each directory by its id, so that all pages are of one directory.
