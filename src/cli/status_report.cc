@@ -71,26 +71,10 @@ std::string FormatMaintenance(const proto::ClusterStatus& status) {
   return FormatNames(std::move(racks));
 }
 
-FeatureLevel GetFeatureLevel(const proto::ClusterStatus& status) {
-  return std::max(kFeatureLevel1, status.feature_level());
-}
-
-bool IsFromFirstRelease(const proto::ClusterStatus& status) { return status.feature_level() == 0; }
-
 std::string FormatCapacity(const proto::ClusterStatus& status) {
-  std::string text = absl::StrFormat("%s free of %s raw", FormatSize(status.available_bytes()),
-                                     FormatSize(status.capacity_bytes()));
-  if (IsFromFirstRelease(status)) return text;
-  return absl::StrFormat("%s, enough for %s of files", text,
+  return absl::StrFormat("%s free of %s raw, enough for %s of files",
+                         FormatSize(status.available_bytes()), FormatSize(status.capacity_bytes()),
                          FormatSize(status.available_file_bytes()));
-}
-
-// Release 0.1.0 counts a chunk as under-replicated alone both if it has two racks and if it has
-// none on a live server.
-bool HasAmbiguousChunkCounts(const proto::ClusterStatus& status) {
-  const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  return IsFromFirstRelease(status) &&
-         chunks.under_replicated() > chunks.single_replica() + chunks.lost();
 }
 
 std::string FormatFeatureLevel(FeatureLevel level) {
@@ -267,12 +251,6 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
         FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"));
   }
-  if (HasAmbiguousChunkCounts(status)) {
-    return absl::StrFormat(
-        "DATA MAY BE UNAVAILABLE: fewer than three racks hold %s, and a leader of release 0.1.0 "
-        "does not report how many do.",
-        FormatCount(chunks.under_replicated(), "chunk"));
-  }
   if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
     return absl::StrFormat(
         "DATA MAY BE %s: several racks have faulty or unchecked disks, and their chunks are still "
@@ -356,16 +334,14 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   };
   add_line("Masters", FormatMasters(status));
   add_line("Chunkservers", FormatChunkservers(status));
-  add_line("Feature level", FormatFeatureLevel(GetFeatureLevel(status)));
+  add_line("Feature level", FormatFeatureLevel(status.feature_level()));
   const proto::ClusterStatus::Chunks& chunks = status.chunks();
   add_line("Chunks",
            absl::StrFormat(
-               "%d total, %d under-replicated, %s%s unavailable, %d lost", chunks.total(),
+               "%d total, %d under-replicated, %s%d unavailable, %d lost", chunks.total(),
                chunks.under_replicated(),
                chunks.recoverable() > 0 ? absl::StrCat(chunks.recoverable(), " recoverable, ") : "",
-               HasAmbiguousChunkCounts(status) ? "an unknown number"
-                                               : absl::StrCat(chunks.unavailable()),
-               chunks.lost()));
+               chunks.unavailable(), chunks.lost()));
   if (status.has_parity()) {
     add_line("Parity", FormatParityCoverage(status.parity()));
     if (const std::string text = FormatParityPromise(status.parity()); !text.empty())
@@ -401,8 +377,7 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
-  const uint32_t rack_count = HasAmbiguousChunkCounts(status) || !status.freeze_reason().empty() ||
-                                      status.is_awaiting_server_quorum()
+  const uint32_t rack_count = !status.freeze_reason().empty() || status.is_awaiting_server_quorum()
                                   ? 0
                                   : CountAssuredRacks(status.chunks());
   const bool is_decodable = status.chunks().recoverable() > 0 &&
@@ -413,12 +388,6 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status) {
                    {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
                    {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
-  if (IsFromFirstRelease(status)) {
-    // That release lacks these fields, and their default of 0 is also a valid value.
-    report["available_file_bytes"] = nullptr;
-    report["observation_age_ms"] = nullptr;
-  }
-  report["feature_level"] = GetFeatureLevel(status);
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
   return report;
 }

@@ -33,20 +33,6 @@ TEST(StatusReportTest, UnavailableAndUncountedChunksAreNotSafe) {
   EXPECT_THAT(FormatSafety(status), HasSubstr("IS UNAVAILABLE"));
 }
 
-TEST(StatusReportTest, LeaderOfFirstReleaseAssuresOnlyTheChunksThatItClassifies) {
-  proto::ClusterStatus status;
-  const auto get_safety = [&] { return ConvertStatusToJson(status).at("safety"); };
-  EXPECT_EQ(get_safety().at("tolerated_rack_failures"), 2);
-  status.mutable_chunks()->set_under_replicated(5);
-  EXPECT_THAT(FormatSafety(status), HasSubstr("MAY BE UNAVAILABLE"));
-  EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("an unknown number unavailable")));
-  EXPECT_EQ(get_safety().at("is_all_data_readable"), false);
-  EXPECT_EQ(get_safety().at("tolerated_rack_failures"), 0);
-  status.mutable_chunks()->set_single_replica(5);
-  EXPECT_THAT(FormatSafety(status), HasSubstr("IS AT RISK"));
-  EXPECT_EQ(get_safety().at("is_all_data_readable"), true);
-}
-
 TEST(StatusReportTest, UnconfirmedMastersAssureNothing) {
   proto::ClusterStatus status;
   status.set_is_awaiting_server_quorum(true);
@@ -133,14 +119,9 @@ TEST(StatusReportTest, JsonHasNullForAnUnknownBackupAge) {
   EXPECT_EQ(ConvertStatusToJson(status).at("backup_age_seconds"), 0);
 }
 
-TEST(StatusReportTest, FieldsThatTheFirstReleaseLacksAreNotReportedAsZero) {
-  proto::ClusterStatus status;
-  for (const char* name : {"backup_age_seconds", "available_file_bytes", "observation_age_ms"}) {
-    EXPECT_EQ(ConvertStatusToJson(status).at(name), nullptr) << name;
-  }
-  EXPECT_THAT(FormatStatus(status), testing::Not(testing::Contains(HasSubstr("enough for"))));
-
-  status.set_feature_level(1);
+TEST(StatusReportTest, OnlyAnUnknownValueIsReportedAsNull) {
+  const proto::ClusterStatus status;
+  EXPECT_EQ(ConvertStatusToJson(status).at("backup_age_seconds"), nullptr);
   EXPECT_EQ(ConvertStatusToJson(status).at("available_file_bytes"), 0);
   EXPECT_THAT(FormatStatus(status), testing::Contains(HasSubstr("enough for 0")));
 }

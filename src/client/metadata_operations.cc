@@ -554,6 +554,11 @@ Task<absl::StatusOr<proto::ClusterStatus>> ClientCore::GetClusterStatus(
   if (request.include_servers()) request.set_first_server_index(0);
   CO_ASSIGN_OR_RETURN(proto::ClusterStatus status,
                       co_await context_->masters.CallLeader(kGetClusterStatusMethod, request));
+  // That release reports no level, and its counts of chunks do not show whether all are readable.
+  if (status.feature_level() == 0) {
+    co_return absl::FailedPreconditionError(
+        "this client cannot report on masters of release 0.1.0; upgrade them, or use their client");
+  }
   while (status.next_server_index() > request.first_server_index()) {
     request.set_first_server_index(status.next_server_index());
     CO_ASSIGN_OR_RETURN(const proto::ClusterStatus page,

@@ -47,6 +47,35 @@ def test_old_chunkserver_delays_the_migration_and_all_service(cluster):
     assert cluster.read_file("/file") == CONTENT
 
 
+def test_old_chunkserver_that_resumes_after_the_migration_is_not_used(cluster):
+    start_released_cluster(cluster, "0.2.0")
+    cluster.program = [BINARY]
+    with cluster.pause_nodes(name="chunkserver3"):
+        for node in cluster.get_nodes():
+            if node.name != "chunkserver3":
+                kill_nodes(cluster, name=node.name)
+        start_nodes_except(cluster)
+        wait_until(lambda: get_feature_level(cluster) == 3)
+
+    message = cluster.get_error("put", "-", "/new", "--timeout=5s", stdin=CONTENT)
+
+    assert "writable_racks=2" in message
+    assert cluster.get_report("status")["chunkservers"]["live"] == 2
+    kill_nodes(cluster, name="chunkserver3")
+    cluster.start_nodes()
+    cluster.write_file("/new", CONTENT)
+    assert cluster.read_file("/file") == CONTENT
+
+
+def test_client_refuses_masters_of_0_1_0(cluster):
+    start_released_cluster(cluster, "0.1.0")
+    cluster.program = [BINARY]
+
+    assert "masters of release 0.1.0" in cluster.get_error("status")
+    for command in ("cat", "/file"), ("mkdir", "/refused"):
+        assert "needs masters of release 0.3.0" in cluster.get_error(*command)
+
+
 def test_migration_needs_no_dead_master_or_chunkserver(tmp_path):
     cluster = MixedCluster(tmp_path / "cluster", "0.2.0")
     try:

@@ -134,5 +134,6 @@ def test_backup_restores_whole(stored_cluster):
     wait_until(lambda: stored_cluster.get_report("status")["freeze_reason"])
     kill_nodes(stored_cluster)
     start_restored_cluster(stored_cluster)
+    stored_cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 
     verify_cluster(stored_cluster, "backup.json", ["early"])

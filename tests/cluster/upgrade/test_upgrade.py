@@ -138,6 +138,7 @@ class MixedCluster(DeployedCluster):
             for workload in self.workloads:
                 workload.wait_for_steps(2)
         for client, workload in zip(self.clients, self.workloads):
+            workload.assert_no_errors()
             workload.verify_results()
             assert client.read_file("/archive") == content
         self.wait_until_healthy()
