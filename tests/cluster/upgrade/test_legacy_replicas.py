@@ -2,10 +2,14 @@
 
 import os
 
+import pytest
+
 from local_cluster import KIB, MIB, wait_until
 from test_compaction import truncate_file_before_a_lost_header
 from test_replica_origin import CONTENT, read_from_damaged_foreign_files, write_sealed_file
 from test_upgrade import get_release_binary
+
+pytestmark = pytest.mark.upgrade
 
 TRUST_SETTING = "repair.trust_legacy_replicas"
 

@@ -283,7 +283,6 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
     view.is_full = !health->accepts_writes() && !health->is_unhealthy();
     view.is_unhealthy = health->is_unhealthy();
     view.is_slow = health->is_slow();
-    view.paces_by_file_size = SupportsFeatureLevel(*server.heartbeat, kFeatureLevel3);
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
     view.open_chunk_count = open_chunk_count;

@@ -53,8 +53,6 @@ struct DiskView {
   bool is_unhealthy = false;
   // Repair uses such a disk only if it has no other.
   bool is_slow = false;
-  // False for releases before 0.3.0, which fetch data at the whole rate of a copy.
-  bool paces_by_file_size = true;
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;

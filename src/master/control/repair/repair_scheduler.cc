@@ -56,13 +56,11 @@ DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   return sources;
 }
 
-ResourceList ListTaskResources(const DiskCatalog& catalog, const BandwidthBudget& budget,
-                               const RepairRequest& request, const DiskList& sources,
-                               std::optional<DiskIndex> destination) {
+ResourceList ListTaskResources(const BandwidthBudget& budget, const RepairRequest& request,
+                               const DiskList& sources, std::optional<DiskIndex> destination) {
   const bool replaces_file = request.ReplacesFile(destination);
   ResourceList resources = budget.ListResources(sources, destination, replaces_file);
-  if (request.link_percent < 100 && destination &&
-      catalog.GetDisk(*destination).paces_by_file_size) {
+  if (request.link_percent < 100 && destination) {
     BandwidthBudget::SetLinkWeights(resources, request.link_percent, 100);
   }
   // The rate counts the sectors of the source. Reserving it on the destination's disk, which is the
@@ -243,10 +241,9 @@ void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candi
 
 bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
   const RepairRequest& request = *candidate.group->request;
-  candidate.bytes_per_second =
-      ChooseRate(candidate, ListTaskResources(catalog_, budget_, request,
-                                              GetTaskSources(request, candidate.source),
-                                              candidate.destination));
+  candidate.bytes_per_second = ChooseRate(
+      candidate, ListTaskResources(budget_, request, GetTaskSources(request, candidate.source),
+                                   candidate.destination));
   if (candidate.bytes_per_second == 0) return false;
 
   // The task shortens the backlog of all sources of the group, and competes with that of the
@@ -385,8 +382,7 @@ double RepairScheduler::FindMaxCapacity(const RepairGroup& group) const {
       if (max_capacity >= source_capacity) break;
       if (absl::c_linear_search(group.conflicting_destinations, disk)) continue;
       max_capacity = std::max(
-          max_capacity,
-          GetMinCapacity(ListTaskResources(catalog_, budget_, *group.request, {source}, disk)));
+          max_capacity, GetMinCapacity(ListTaskResources(budget_, *group.request, {source}, disk)));
     }
   }
   return max_capacity;
@@ -483,8 +479,7 @@ RepairTask RepairScheduler::ReserveTask(const Candidate& candidate) {
     task.bytes_per_second = std::max<uint64_t>(
         task.bytes_per_second >> std::min(2 * task.request.expiry_count, kMaxRateHalvingCount), 1);
   }
-  task.resources =
-      ListTaskResources(catalog_, budget_, task.request, task.sources, task.destination);
+  task.resources = ListTaskResources(budget_, task.request, task.sources, task.destination);
   budget_.GetPlannedRates().ReserveRate(task.resources, task.bytes_per_second);
   return task;
 }

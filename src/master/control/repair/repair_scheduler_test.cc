@@ -146,16 +146,6 @@ TEST_F(RepairSchedulerTest, ReservesNoLinkBandwidthForPadding) {
   EXPECT_EQ(budget_.GetAvailableRate(resources, 1), GetMinCapacity(resources));
 }
 
-TEST_F(RepairSchedulerTest, ReservesLinksForTheWholeRateOfAnEarlierRelease) {
-  DiskView view = catalog_.GetDisk(2);
-  view.paces_by_file_size = false;
-  catalog_.PutDisk(2, view);
-  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .preferred_destination = 2, .link_percent = 10});
-  const std::vector<RepairTask> tasks = RunPass();
-  ASSERT_THAT(tasks, SizeIs(1));
-  EXPECT_NEAR(tasks[0].bytes_per_second, BandwidthBudget::kLinkFraction * 40e6, 1);
-}
-
 TEST_F(RepairSchedulerTest, BudgetsADiskByItsTransferBandwidth) {
   DiskView view = catalog_.GetDisk(0);
   view.transfer_bandwidth = 10'000'000;
