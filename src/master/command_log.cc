@@ -25,7 +25,7 @@ Task<absl::StatusOr<Result>> RefuseWithoutClusterTime() {
 }  // namespace
 
 CommandLog::CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-                       const LivenessMonitor& liveness, Duration trash_lifetime)
+                       const LivenessMonitor& liveness, const Duration& trash_lifetime)
     : runtime_(runtime),
       log_(log),
       state_(state),

@@ -21,7 +21,7 @@ class CommandLog : public MasterContext {
  public:
   // `liveness` is not used during construction.
   CommandLog(Runtime& runtime, ReplicatedLog& log, MetadataState& state,
-             const LivenessMonitor& liveness, Duration trash_lifetime);
+             const LivenessMonitor& liveness, const Duration& trash_lifetime);
 
   const ReplicatedLog& GetLog() const override { return log_; }
   ReplicatedLog& GetLog() { return log_; }
@@ -96,7 +96,7 @@ class CommandLog : public MasterContext {
   ReplicatedLog& log_;
   MetadataState& state_;
   const LivenessMonitor& liveness_;
-  const Duration trash_lifetime_;
+  const Duration& trash_lifetime_;
 
   RestoreEvidence restore_evidence_;
   mutable uint64_t client_request_count_ = 0;

@@ -49,7 +49,7 @@ class ExpiryManager {
   Runtime& runtime_;
   CommandLog& log_;
   const MasterSettings& settings_;
-  const metadata::MemoryLimits memory_limits_;
+  const metadata::MemoryLimits& memory_limits_;
   // The sessions that sent a request since the last tick.
   absl::flat_hash_set<SessionId> renewed_sessions_;
   // The sessions that reported a slow write since the last tick of the chunk timers.

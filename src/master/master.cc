@@ -8,6 +8,7 @@
 #include "master/control/liveness/liveness.h"
 #include "master/encoding/parity_maintenance.h"
 #include "master/expiry_manager.h"
+#include "master/live_settings.h"
 #include "master/service/administration_service.h"
 #include "master/service/chunk_locator.h"
 #include "master/service/client_service.h"
@@ -47,10 +48,9 @@ size_t GetMaxChunkserverConnectionCount(const MasterOptions& options) {
   return GetMaxConnectionCount(options) * 2 / 3;
 }
 
-ControlSettings MakeControlSettings(const MasterOptions& options) {
-  ControlSettings settings = options.settings.control;
-  settings.max_connection_count = GetMaxChunkserverConnectionCount(options);
-  return settings;
+MasterOptions AddDerivedSettings(MasterOptions options) {
+  options.settings.control.max_connection_count = GetMaxChunkserverConnectionCount(options);
+  return options;
 }
 
 // The fetched state can have the size of the whole budget.
@@ -70,7 +70,8 @@ RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions&
 struct Master::Components {
   Components(Runtime& runtime, Runtime& heartbeat_runtime, const ClusterKeys& keys,
              const MasterOptions& options, std::shared_ptr<Disk> disk)
-      : master_client(runtime, MakeClientOptions(keys, options, kMaxMasterConnectionCount)),
+      : settings(options),
+        master_client(runtime, MakeClientOptions(keys, options, kMaxMasterConnectionCount)),
         chunkserver_client(
             runtime, MakeClientOptions(keys, options, GetMaxChunkserverConnectionCount(options))),
         rpc_server(
@@ -96,25 +97,28 @@ struct Master::Components {
                                          &options] { return CanHoldSecondState(state, options); },
                .request_restart = options.request_restart,
                .recovered_state = options.recovered_state}),
-        log(runtime, paxos, state, liveness, options.settings.trash_lifetime),
+        log(runtime, paxos, state, liveness, settings.GetSettings().trash_lifetime),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
-                 options.settings.control, options.name),
+                 settings.GetSettings().control, options.name),
         controller(runtime, chunkserver_client, log, liveness, options.bandwidth,
-                   MakeControlSettings(options)),
+                   settings.GetSettings().control),
         connectivity(runtime, rpc_server, chunkserver_client, log, liveness,
-                     options.settings.control, options.settings.paxos.election_timeout),
+                     settings.GetSettings().control, settings.GetSettings().paxos.election_timeout),
         handover(runtime, master_client, paxos, controller, connectivity,
-                 options.settings.control.handover),
-        locator(runtime, keys, log, liveness, options.settings),
-        expiry_manager(runtime, log, options.settings, options.GetMemoryLimits()),
-        compactor(runtime, log, controller, expiry_manager, options.settings),
+                 settings.GetSettings().control.handover),
+        locator(runtime, keys, log, liveness, settings.GetSettings()),
+        expiry_manager(runtime, log, settings.GetSettings(), settings.GetMemoryLimits()),
+        compactor(runtime, log, controller, expiry_manager, settings.GetSettings()),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
-                       expiry_manager, team_load, options.GetMemoryLimits()),
+                       expiry_manager, team_load, settings.GetMemoryLimits()),
         administration_service(runtime, rpc_server, master_client, log, controller, liveness,
-                               team_load),
-        request_relay(rpc_server, master_client, log) {}
+                               team_load, settings),
+        request_relay(rpc_server, master_client, log) {
+    state.SetSettingsListener(std::bind_front(&LiveSettings::ApplyLoggedValues, &settings));
+  }
 
+  LiveSettings settings;
   MetadataState state;
   RpcClient master_client;
   RpcClient chunkserver_client;
@@ -139,7 +143,7 @@ Master::Master(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKeys keys,
     : runtime_(runtime),
       heartbeat_runtime_(heartbeat_runtime),
       keys_(std::move(keys)),
-      options_(std::move(options)) {}
+      options_(AddDerivedSettings(std::move(options))) {}
 
 Master::~Master() = default;
 

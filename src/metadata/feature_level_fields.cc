@@ -62,10 +62,15 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
 
 const std::initializer_list<const char*> kLevel4FieldNames = {
     // One name for each line, in alphabetical order.
-    "rackfs.proto.ClusterCommand.commit_stripe", "rackfs.proto.ClusterCommand.remove_stripe",
-    "rackfs.proto.ClusterCommand.start_stripe",  "rackfs.proto.MutationRequest.append_staging_file",
-    "rackfs.proto.MutationRequest.hold_tree",    "rackfs.proto.MutationRequest.refusal",
-    "rackfs.proto.RegisterServer.zone",          "rackfs.proto.Truncate.modification_time_unix_ns",
+    "rackfs.proto.ClusterCommand.commit_stripe",
+    "rackfs.proto.ClusterCommand.remove_stripe",
+    "rackfs.proto.ClusterCommand.start_stripe",
+    "rackfs.proto.ClusterCommand.update_settings",
+    "rackfs.proto.MutationRequest.append_staging_file",
+    "rackfs.proto.MutationRequest.hold_tree",
+    "rackfs.proto.MutationRequest.refusal",
+    "rackfs.proto.RegisterServer.zone",
+    "rackfs.proto.Truncate.modification_time_unix_ns",
     "rackfs.proto.Truncate.set_attributes",
 };
 

@@ -108,6 +108,8 @@ std::string MetadataState::Apply(LogIndex log_index, std::string_view command) {
       parsed.has_client()
           ? metadata::ApplyClientCommand(tables, parsed.client(), time_unix_ms, arena)
           : EncodeResult(ApplyMasterCommand(tables, parsed, time_unix_ms), log_index);
+  if (parsed.cluster().has_update_settings())
+    settings_listener_(tables.cluster.GetLoggedSettings());
   // A small deletion thus needs no MaintainNamespace, and a stream of them builds no backlog.
   if (metadata::GetGarbageCount(tables) > garbage_count) {
     metadata::CollectGarbage(tables, metadata::kInlineReleaseBudget);
@@ -133,6 +135,7 @@ std::unique_ptr<SnapshotLoader> MetadataState::CreateSnapshotLoader() {
   return metadata::CreateSnapshotLoader([this](std::unique_ptr<Tables>& loaded_tables) {
     tables_.swap(loaded_tables);
     tables_->cluster.SetObserver(cluster_observer_);
+    settings_listener_(tables_->cluster.GetLoggedSettings());
   });
 }
 

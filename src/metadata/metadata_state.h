@@ -79,6 +79,12 @@ class MetadataState : public StateMachine {
   // `observer` may be null. It stays registered when a snapshot is installed.
   void SetClusterObserver(ClusterObserver* observer);
 
+  // Calls `listener` whenever ClusterState::GetLoggedSettings() may have changed, before anything
+  // else sees the new state.
+  void SetSettingsListener(std::function<void(const proto::LoggedSettings&)> listener) {
+    settings_listener_ = std::move(listener);
+  }
+
   metadata::MemoryBudget GetMemoryBudget(const metadata::MemoryLimits& limits) const {
     return {*tables_, limits};
   }
@@ -144,6 +150,7 @@ class MetadataState : public StateMachine {
  private:
   std::unique_ptr<metadata::Tables> tables_;
   ClusterObserver* cluster_observer_ = nullptr;
+  std::function<void(const proto::LoggedSettings&)> settings_listener_ = [](const auto&) {};
 };
 
 }  // namespace rackfs

@@ -39,6 +39,7 @@ void AddInitCommand(Command& root);
 void AddClusterKeyCommands(Command& root);
 // master, chunkserver, format, settings
 void AddServerCommands(Command& root);
+void AddSettingsCommands(Command& root);
 // master-state backup, restore, inspect, recover
 void AddMasterStateCommands(Command& root);
 

@@ -1,10 +1,7 @@
-#include <nlohmann/json.hpp>
-
 #include "cli/commands/commands.h"
 #include "cli/node/data_directories.h"
 #include "cli/node/node_runner.h"
 #include "cli/node/node_setup.h"
-#include "cli/output.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -32,33 +29,13 @@ void AddFormatCommand(Command& root) {
   });
 }
 
-void PrintSettings(bool is_json) {
-  NodeSettings defaults;
-  SettingsRegistry registry;
-  defaults.Register(registry);
-  Json report = Json::array();
-  std::vector<std::vector<std::string>> rows = {{"KEY", "DEFAULT", "DESCRIPTION"}};
-  for (const auto& [key, setting] : registry.GetSettings()) {
-    rows.push_back({key, setting.format_value(), setting.description});
-    report.push_back(
-        {{"key", key}, {"default", setting.format_value()}, {"description", setting.description}});
-  }
-  is_json ? PrintJson(report) : PrintTable(rows);
-}
-
 }  // namespace
 
 void AddServerCommands(Command& root) {
   AddNodeCommand(root, NodeRole::kMaster);
   AddNodeCommand(root, NodeRole::kChunkserver);
   AddFormatCommand(root);
-
-  Command& settings = root.AddCommand("settings", "List the server settings and their defaults");
-  const auto& is_json = settings.AddJsonFlag();
-  settings.SetAction([&] {
-    PrintSettings(is_json);
-    return absl::OkStatus();
-  });
+  AddSettingsCommands(root);
 }
 
 }  // namespace rackfs

@@ -13,7 +13,7 @@ constexpr Duration kLeadershipPollInterval = 50ms;
 
 ClusterController::ClusterController(Runtime& runtime, RpcClient& rpc_client, MasterContext& master,
                                      LivenessMonitor& liveness, BandwidthSettings bandwidths,
-                                     ControlSettings settings)
+                                     const ControlSettings& settings)
     : runtime_(runtime),
       rpc_client_(rpc_client),
       master_(master),

@@ -35,7 +35,7 @@ class ClusterController {
  public:
   ClusterController(Runtime& runtime, RpcClient& rpc_client, MasterContext& master,
                     LivenessMonitor& liveness, BandwidthSettings bandwidths,
-                    ControlSettings settings);
+                    const ControlSettings& settings);
   ~ClusterController();
 
   // Starts following ReplicatedLog::GetLeadership().
@@ -86,7 +86,7 @@ class ClusterController {
   MasterContext& master_;
   LivenessMonitor& liveness_;
   const BandwidthSettings bandwidths_;
-  const ControlSettings settings_;
+  const ControlSettings& settings_;
   DeletionDelayTracker deletion_delay_tracker_{settings_.deletion_delay};
   // Each new drain must count the racks that remain after the earlier ones.
   Semaphore drain_mutex_{runtime_, 1};

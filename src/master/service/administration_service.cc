@@ -43,11 +43,13 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
                                              RpcClient& master_client, CommandLog& log,
                                              ClusterController& controller,
                                              const LivenessMonitor& liveness,
-                                             TeamLoadTracker& team_load)
+                                             TeamLoadTracker& team_load,
+                                             const LiveSettings& settings)
     : log_(log),
       controller_(controller),
       liveness_(liveness),
       team_load_(team_load),
+      settings_(settings),
       level_checker_(log, liveness),
       outdated_client_finder_(runtime, rpc_server, master_client, log),
       group_change_mutex_(runtime, 1),
@@ -77,6 +79,9 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
     master.set_is_recovered(member.IsUpToDate());
     master.set_durable_log_index(member.durable_log_index);
     master.set_release_version(liveness_.GetMasterVersion(member.member.name));
+  }
+  if (request.header.include_settings()) {
+    settings_.FillStatus(log_.GetClusterState().GetLoggedSettings(), status);
   }
   team_load_.AddBusiestTeams(log_.GetState(), status);
   co_return Message<proto::ClusterStatus>{std::move(status)};
@@ -215,6 +220,15 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       CO_RETURN_IF_ERROR(CheckAllowsChanges());
       CO_RETURN_IF_ERROR(ValidatePolicy(request.update_background_policy()));
       *command.mutable_update_background_policy() = request.update_background_policy();
+      break;
+    case proto::AdministrationRequest::kUpdateSettings:
+      CO_RETURN_IF_ERROR(CheckAllowsChanges());
+      if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel4)) {
+        co_return absl::FailedPreconditionError(
+            "logged settings need feature level 4; run `rackfs raise-feature-level 4`");
+      }
+      CO_RETURN_IF_ERROR(ValidateSettingsUpdate(request.update_settings()));
+      *command.mutable_update_settings() = request.update_settings();
       break;
     case proto::AdministrationRequest::kStartBackup:
       CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));

@@ -2,6 +2,7 @@
 
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
+#include "master/live_settings.h"
 #include "master/service/audit_log.h"
 #include "master/service/feature_level_checker.h"
 #include "master/service/outdated_client_finder.h"
@@ -20,7 +21,8 @@ class AdministrationService {
  public:
   AdministrationService(Runtime& runtime, RpcServer& rpc_server, RpcClient& master_client,
                         CommandLog& log, ClusterController& controller,
-                        const LivenessMonitor& liveness, TeamLoadTracker& team_load);
+                        const LivenessMonitor& liveness, TeamLoadTracker& team_load,
+                        const LiveSettings& settings);
 
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
@@ -47,6 +49,7 @@ class AdministrationService {
   ClusterController& controller_;
   const LivenessMonitor& liveness_;
   TeamLoadTracker& team_load_;
+  const LiveSettings& settings_;
   FeatureLevelChecker level_checker_;
   OutdatedClientFinder outdated_client_finder_;
   // Serializes changes of the members and of the feature level, since each checks the other.

@@ -56,7 +56,7 @@ class MutationGate {
  private:
   Runtime& runtime_;
   const MetadataState& state_;
-  metadata::MemoryLimits limits_;
+  const metadata::MemoryLimits& limits_;
   absl::node_hash_map<TeamId, Team> teams_;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/status.h"
+#include "metadata/cluster/logged_settings.h"
 
 namespace rackfs {
 namespace {
@@ -107,6 +108,9 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return AdvanceScrub(command.advance_scrub());
     case proto::ClusterCommand::kUpdateBackgroundPolicy:
       background_policy_.MergeFrom(command.update_background_policy());
+      return absl::OkStatus();
+    case proto::ClusterCommand::kUpdateSettings:
+      UpdateLoggedSettings(command.update_settings(), logged_settings_);
       return absl::OkStatus();
     case proto::ClusterCommand::kStartBackup:
       backup_holds_.StartBackup(log_index_, latest_time_unix_ms_, feature_level_);

@@ -159,6 +159,7 @@ class ClusterState {
   // Returns Unavailable while the cluster is frozen.
   absl::Status CheckNotFrozen() const;
   const proto::BackgroundPolicy& GetBackgroundPolicy() const { return background_policy_; }
+  const proto::LoggedSettings& GetLoggedSettings() const { return logged_settings_; }
 
   const absl::btree_map<ChunkId, SessionId>& GetOpenChunks() const { return open_chunks_; }
 
@@ -260,6 +261,7 @@ class ClusterState {
   std::optional<int64_t> backup_before_freeze_unix_ms_;
   ProposerHistory proposers_;
   proto::BackgroundPolicy background_policy_;
+  proto::LoggedSettings logged_settings_;
   ServerTable servers_;
   ChunkTable chunks_;
   StripeTable stripes_;

@@ -184,6 +184,7 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     }
     proposers_.DecodeProposers(record.header());
     background_policy_ = record.header().background_policy();
+    logged_settings_ = record.header().settings();
     backup_holds_.SetProgress(record.header().backup_progress());
     feature_level_ = std::max(kFeatureLevel1, record.header().feature_level());
     restores_.assign(record.header().restores().begin(), record.header().restores().end());

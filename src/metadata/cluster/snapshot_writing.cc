@@ -153,6 +153,7 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   }
   proposers_.EncodeProposers(header);
   *header.mutable_background_policy() = background_policy_;
+  if (!logged_settings_.entries().empty()) *header.mutable_settings() = logged_settings_;
   *header.mutable_backup_progress() = backup_holds_.GetProgress();
   if (feature_level_ > kFeatureLevel1) header.set_feature_level(feature_level_);
   header.mutable_restores()->Add(restores_.begin(), restores_.end());

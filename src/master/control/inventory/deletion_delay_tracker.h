@@ -12,7 +12,8 @@ namespace rackfs {
 // clock. It runs on every master, so that a failover does not restart the delay.
 class DeletionDelayTracker {
  public:
-  explicit DeletionDelayTracker(Duration deletion_delay) : deletion_delay_(deletion_delay) {}
+  // `deletion_delay` must outlive this object, and may change.
+  explicit DeletionDelayTracker(const Duration& deletion_delay) : deletion_delay_(deletion_delay) {}
 
   // Records that the entries up to `applied_log_index` have been applied by `time`.
   void RecordAppliedIndex(TimePoint time, LogIndex applied_log_index);
@@ -24,7 +25,7 @@ class DeletionDelayTracker {
   Duration GetPollInterval() const;
 
  private:
-  const Duration deletion_delay_;
+  const Duration& deletion_delay_;
   // The applied log index at times within the delay, oldest first.
   std::deque<std::pair<TimePoint, LogIndex>> log_samples_;
   LogIndex due_log_index_ = 0;

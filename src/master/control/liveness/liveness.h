@@ -155,7 +155,7 @@ class LivenessMonitor {
   Runtime& heartbeat_runtime_;
   RpcClient& rpc_client_;
   MasterContext& context_;
-  const ControlSettings settings_;
+  const ControlSettings& settings_;
   const std::string master_name_;
   HeartbeatReceiver receiver_;
 

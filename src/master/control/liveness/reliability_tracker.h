@@ -14,7 +14,8 @@ namespace rackfs {
 // Performs no I/O. Not thread-safe.
 class ReliabilityTracker {
  public:
-  explicit ReliabilityTracker(Duration dead_timeout) : dead_timeout_(dead_timeout) {}
+  // `dead_timeout` must outlive this object, and may change.
+  explicit ReliabilityTracker(const Duration& dead_timeout) : dead_timeout_(dead_timeout) {}
 
   // The server was absent for `missed_time` of the `interval` since the previous call for it.
   void AddInterval(ServerIndex server_index, Duration interval, Duration missed_time);
@@ -25,7 +26,7 @@ class ReliabilityTracker {
                                                  double mass_fraction) const;
 
  private:
-  const Duration dead_timeout_;
+  const Duration& dead_timeout_;
   // Indexed by ServerIndex.
   std::vector<Duration> balances_;
 };

@@ -1,0 +1,54 @@
+"""`rackfs settings set`, `reset` and `show`."""
+
+import pytest
+
+from local_cluster import wait_until
+
+
+def get_setting(cluster, key):
+    return next((setting["value"], setting["source"])
+                for setting in cluster.get_report("settings", "show") if setting["key"] == key)
+
+
+def test_dead_timeout_changes_without_a_restart(cluster):
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1", "--set=liveness.dead_timeout=1h")
+    cluster.signal_nodes(name=cluster.get_nodes(role="chunkserver")[0].name)
+
+    cluster.run_command("settings", "set", "liveness.dead_timeout=2s")
+
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 1)
+    cluster.run_command("settings", "reset", "liveness.dead_timeout")
+    assert get_setting(cluster, "liveness.dead_timeout") == ("1h", "file")
+
+
+def test_logged_lifetime_protects_the_trash_across_a_restart(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--set=trash.lifetime=1ms")
+    cluster.run_command("settings", "set", "trash.lifetime=30d")
+    cluster.write_file("/file", b"content")
+    cluster.run_command("rm", "/file")
+
+    cluster.stop_nodes()
+    cluster.start_nodes()
+
+    assert get_setting(cluster, "trash.lifetime") == ("30d", "log")
+    assert len(cluster.get_report("trash", "list")) == 1
+    cluster.run_command("settings", "reset", "trash.lifetime")
+    wait_until(lambda: cluster.get_report("trash", "list") == [])
+
+
+@pytest.mark.parametrize("assignment, expected_message", [
+    ("scrub.period=soon", "scrub.period"),
+    ("scrub.period", "KEY=VALUE"),
+    ("chunk.size=1MiB", "configuration files"),
+    ("unknown=1", "settings show")])
+def test_invalid_assignment_changes_nothing(shared_cluster, assignment, expected_message):
+    error = shared_cluster.get_error("settings", "set", "staging.lifetime=9d", assignment)
+
+    assert expected_message in error
+    assert get_setting(shared_cluster, "staging.lifetime")[1] == "file"
+
+
+def test_team_cannot_change_a_setting(add_team):
+    _, client = add_team()
+
+    assert "administrator" in client.get_error("settings", "set", "trash.lifetime=1s")
