@@ -17,7 +17,9 @@ class ReplicaErrors {
  public:
   void AddError(const proto::ReplicaLocation& replica, const absl::Status& error) {
     if (IsReplicaDamage(error)) {
-      damage_ = error;
+      // The error of a damaged replica can name a remedy, which that of an absent one must not
+      // hide.
+      if (!absl::IsDataLoss(damage_) || absl::IsDataLoss(error)) damage_ = error;
     } else if (replica.is_dead() && !IsOverloaded(error)) {
       dead_replica_error_ = error;
     } else if (!IsOverloaded(transient_error_)) {
