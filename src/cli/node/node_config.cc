@@ -106,6 +106,19 @@ void NodeSettings::Register(SettingsRegistry& registry) {
   registry.AddFlag("log.debug", &log_debug_messages, "Whether servers also log debug messages");
 }
 
+SettingValues SelectChunkserverSettings(SettingValues values) {
+  NodeSettings settings;
+  SettingsRegistry master_registry;
+  SettingsRegistry chunkserver_registry;
+  settings.master.Register(master_registry);
+  settings.chunkserver.Register(chunkserver_registry);
+  std::erase_if(values, [&](const auto& entry) {
+    return master_registry.GetSettings().contains(entry.first) &&
+           !chunkserver_registry.GetSettings().contains(entry.first);
+  });
+  return values;
+}
+
 absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values) {
   NodeSettings settings;
   SettingsRegistry registry;

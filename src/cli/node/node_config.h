@@ -35,6 +35,9 @@ struct NodeSettings {
 
 absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values);
 
+// Omits the settings that only masters use.
+SettingValues SelectChunkserverSettings(SettingValues values);
+
 // Getters in the manner of ConfigFile. An identifier is the name of a cluster, node or rack.
 std::string ReadIdentifier(ConfigFile& file, const std::string& key);
 SettingValues ReadSettings(ConfigFile& file);

@@ -272,7 +272,7 @@ class TopologyReader {
     node.directories = directories;
     node.disk_bandwidths = disk_bandwidths;
     // A master keeps the cluster's values, which it assumes for a chunkserver that reports none.
-    if (!is_master) node.settings = host.settings;
+    if (!is_master) node.settings = SelectChunkserverSettings(host.settings);
     if (is_master && !audit_log_directory_.empty()) {
       node.audit_log_file = fs::path(audit_log_directory_) / (name + ".audit.log");
     }

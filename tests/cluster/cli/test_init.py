@@ -118,6 +118,14 @@ def test_extended_topology_keeps_existing_files(tmp_path):
     assert read_files(tmp_path) == previous_files
 
 
+def test_setting_of_the_masters_changes_no_chunkserver(tmp_path):
+    get_changes(tmp_path, EXAMPLE)
+
+    changes = get_changes(tmp_path, 'session.timeout = "2m"\n' + EXAMPLE)
+
+    assert changes["changed"] == [f"master{number}" for number in range(1, 6)]
+
+
 def test_windows_encoding_and_host_case_change_nothing(tmp_path):
     get_changes(tmp_path, EXAMPLE)
     variant = EXAMPLE.replace('"store12"', '"Store12"').replace('disk1"', 'disk1/"')

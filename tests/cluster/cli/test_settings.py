@@ -3,6 +3,8 @@
 import pytest
 
 from local_cluster import wait_until
+from test_backup_data import TOPOLOGY, create_backup, seed_masters
+from test_server_quorum import start_nodes_except
 
 
 def get_setting(cluster, key):
@@ -34,6 +36,18 @@ def test_logged_lifetime_protects_the_trash_across_a_restart(cluster):
     assert len(cluster.get_report("trash", "list")) == 1
     cluster.run_command("settings", "reset", "trash.lifetime")
     wait_until(lambda: cluster.get_report("trash", "list") == [])
+
+
+def test_backup_contains_the_logged_values(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.run_command("settings", "set", "trash.lifetime=30d")
+    create_backup(cluster, "backup")
+    cluster.run_command("settings", "set", "trash.lifetime=40d")
+
+    seed_masters(cluster, "backup")
+    start_nodes_except(cluster)
+
+    assert get_setting(cluster, "trash.lifetime") == ("30d", "log")
 
 
 @pytest.mark.parametrize("assignment, expected_message", [
