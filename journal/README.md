@@ -32,6 +32,8 @@ current product.
 - [`recover` asks the chunkservers about an uncommitted suffix](uncommitted-suffix.md)
 - [One check decides every replica deletion](deletion-check.md)
 - [A server quorum confirms started masters](server-quorum.md)
+- [No service below feature level 3](serving-only-level-3.md)
+- [Settings that change without a restart](live-settings.md)
 - [Log records have a checksum per sector and are written into zeroed space](paxos-log-format.md)
 - [The quorum check of a read](master-read-votes.md)
 - [Batching the requests of masters](master-batching.md)
@@ -55,6 +57,8 @@ current product.
 - [Chunkservers send only heartbeats; the leader pulls the rest](leader-pulls.md)
 - [Deciding when a replica stops counting](chunkserver-state.md)
 - [How the log stores stripes](stripe-table.md)
+- [Parity above the three copies](parity.md)
+- [Zones, and one redundancy policy](zones.md)
 - [Copysets without stored state](placement.md)
 - [The scatter width, and the growth of copysets](durability.md)
 - [Scheduling repairs](repair-scheduling.md)
@@ -68,6 +72,7 @@ current product.
 ## Chunkservers and disks
 
 - [Replica format](replica-format.md)
+- [Refusing an overload that many clients cause together](request-admission.md)
 - [Chain against client fan-out, and the frame size](replication-topology.md)
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
