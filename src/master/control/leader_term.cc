@@ -48,14 +48,14 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
               environment.settings.enable_pacing ? 1 : kUnpacedBandwidthFactor),
       scrubber_(context_, checker_, budget_, repair_queue_),
       repair_queue_(context_.GetCatalog(), budget_),
-      scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_),
+      scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_, &stripe_spreads_),
       tracker_(context_, repair_queue_,
-               {.on_chunk_changed = std::bind_front(&SealConfirmer::ExamineChunk, &seal_confirmer_),
+               {.on_chunk_changed = std::bind_front(&LeaderTerm::ExamineChunk, this),
                 .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
                 .on_chunk_verified =
                     std::bind_front(&DeletionChecker::RecordVerification, &deletion_checker_)}),
       dispatcher_(context_, {monitor_, tracker_, checker_, scheduler_, budget_}),
-      rebalancer_(context_, placement_, repair_queue_, tracker_) {
+      rebalancer_(context_, placement_, repair_queue_, stripe_spreads_, tracker_) {
   context_.Spawn(Run());
 }
 
@@ -76,15 +76,11 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     if (const auto disk = context_.GetServers().FindDisk(id)) avoided_disks.push_back(*disk);
   }
   const size_t requested_count = avoided_disks.size();
-  avoided_disks.insert(avoided_disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
-  if (context_.GetTime() >= late_disks_expiry_) {
-    late_disks_ = FindDisksWithLateHeartbeats(context_);
-    late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
-  }
-  avoided_disks.insert(avoided_disks.end(), late_disks_.begin(), late_disks_.end());
+  AppendUnreachableDisks(avoided_disks);
   const std::optional<RackIndex> rack = context_.GetServers().FindRack(writer_rack);
   ASSIGN_OR_RETURN(PlacementPolicy::Placement disks,
-                   placement_.ChoosePlacement(avoided_disks, rack));
+                   active_copysets_.ChoosePlacement(context_.GetTime(), encoding_state_.chunk_bytes,
+                                                    avoided_disks, rack));
   // A client also avoids the healthy disks of a failed chain. If too few racks remain, they are
   // better than unreachable ones.
   const auto unreachable_disks = std::span(avoided_disks).subspan(requested_count);
@@ -97,6 +93,26 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     disk_ids[index] = context_.GetDiskId(disks[index]);
   }
   return disk_ids;
+}
+
+absl::StatusOr<DiskList> LeaderTerm::PlaceParity(const StripeOccupancy& occupancy,
+                                                 StripeSpread spread) {
+  DiskList avoided_disks;
+  AppendUnreachableDisks(avoided_disks);
+  ASSIGN_OR_RETURN(
+      const PlacementPolicy::Placement disks,
+      PlaceParityMember(context_.GetCatalog(), placement_, occupancy, spread, avoided_disks));
+  for (const DiskIndex disk : disks) context_.GetCatalog().AddLoad(disk);
+  return DiskList(disks.begin(), disks.end());
+}
+
+void LeaderTerm::AppendUnreachableDisks(DiskList& disks) {
+  disks.insert(disks.end(), unreachable_disks_.begin(), unreachable_disks_.end());
+  if (context_.GetTime() >= late_disks_expiry_) {
+    late_disks_ = FindDisksWithLateHeartbeats(context_);
+    late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
+  }
+  disks.insert(disks.end(), late_disks_.begin(), late_disks_.end());
 }
 
 void LeaderTerm::FillStatus(const proto::GetClusterStatusRequest& request,
@@ -113,6 +129,9 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   status.mutable_chunks()->set_open(context_.GetState().GetOpenChunks().size());
   parity_census_.FillStatus(*status.mutable_parity());
   status.mutable_parity()->set_inactive_reason(encoding_state_.inactive_reason);
+  if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
+    status.mutable_parity()->set_tolerated_server_failures(CountToleratedServerFailures(*spread));
+  }
 
   proto::ClusterStatus::Repair& repair = *status.mutable_repair();
   repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +
@@ -147,8 +166,13 @@ Task<> LeaderTerm::Run() {
   context_.Spawn(dispatcher_.Run());
   context_.Spawn(rebalancer_.Run());
   context_.Spawn(parity_census_.CountContinuously());
+  context_.Spawn(stripe_spreads_.Run());
   is_ready_ = true;
   while (context_.IsActive()) {
+    const bool is_encoding =
+        encoding_state_.inactive_reason.empty() && parity_census_.HasScannedTable();
+    active_copysets_.SetUnprotectedChunkCount(
+        is_encoding ? std::optional(parity_census_.GetTotals().unprotected_count) : std::nullopt);
     unreachable_disks_ = FindDisksUnreachableByPeers(context_, kMaxAvoidedDiskCount);
     co_await PublishMetrics();
     co_await context_.Sleep(kMetricsInterval);
@@ -166,6 +190,13 @@ Task<> LeaderTerm::PublishMetrics() {
     if (!co_await context_.Sleep(kStatusScanPause)) co_return;
     run_scan();
   }
+}
+
+void LeaderTerm::ExamineChunk(ChunkId chunk_id) {
+  seal_confirmer_.ExamineChunk(chunk_id);
+  stripe_spreads_.RecordChunkChange(
+      chunk_id, /*has_running_task=*/context_.GetChunks().FindChunk(chunk_id) != nullptr &&
+                    !tracker_.IsChunkOrdinary(chunk_id));
 }
 
 void LeaderTerm::ExamineDisk(DiskIndex disk) {

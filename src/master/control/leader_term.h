@@ -11,18 +11,21 @@
 #include "master/control/inventory/scrubber.h"
 #include "master/control/inventory/seal_confirmer.h"
 #include "master/control/parity_census.h"
+#include "master/control/placement/active_copysets.h"
 #include "master/control/placement/rebalancer.h"
 #include "master/control/repair/rate_queue.h"
 #include "master/control/repair/repair_dispatcher.h"
 
 namespace rackfs {
 
-// What the stripe encoder and the status requests of one term tell each other.
+// What the stripe encoder and the other components of one term tell each other.
 struct EncodingState {
   // As in proto::ClusterStatus::Parity.
   std::string inactive_reason = "the leader has just been elected";
   // See GetClusterStatusRequest.starts_encoding.
   bool is_pass_requested = false;
+  // The capacity of new chunks, by which the active copysets limit their write rates.
+  uint64_t chunk_bytes = 0;
 };
 
 // All state that exists only while this master leads, and the connections between its components.
@@ -47,6 +50,7 @@ class LeaderTerm final : public ClusterObserver {
   }
   RateQueue& GetRateQueue() { return rate_queue_; }
   const ParityCensus& GetParityCensus() const { return parity_census_; }
+  StripeSpreadTracker& GetStripeSpreads() { return stripe_spreads_; }
   EncodingState& GetEncodingState() { return encoding_state_; }
   RepairDispatcher& GetDispatcher() { return dispatcher_; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
@@ -59,6 +63,9 @@ class LeaderTerm final : public ClusterObserver {
       std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack = "");
   void FillStatus(const proto::GetClusterStatusRequest& request,
                   proto::ClusterStatus& status) const;
+
+  // Returns the disks of a parity member; see PlaceParityMember().
+  absl::StatusOr<DiskList> PlaceParity(const StripeOccupancy& occupancy, StripeSpread spread);
 
   void OnChunkChanged(ChunkId chunk_id) override {
     tracker_.RecordChunkChange(chunk_id);
@@ -75,6 +82,9 @@ class LeaderTerm final : public ClusterObserver {
   Task<> Run();
   Task<> PublishMetrics();
   void ExamineDisk(DiskIndex disk);
+  void ExamineChunk(ChunkId chunk_id);
+  // Appends the disks that peers cannot reach or whose heartbeats are late.
+  void AppendUnreachableDisks(DiskList& disks);
 
   LeaderContext context_;
   RollbackDetector rollback_detector_;
@@ -87,6 +97,8 @@ class LeaderTerm final : public ClusterObserver {
   ReplicaDeleter deleter_;
   BlockedDeletionCounter blocked_deletions_{context_, deletion_checker_};
   PlacementPolicy placement_;
+  ActiveCopysets active_copysets_{context_.GetCatalog(), placement_};
+  StripeSpreadTracker stripe_spreads_{context_};
   BandwidthBudget budget_;
   Scrubber scrubber_;
   RepairQueue repair_queue_;

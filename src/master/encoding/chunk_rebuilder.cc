@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kScanInterval = 500ms;
 constexpr size_t kChunksPerSlice = 16;
+constexpr size_t kCandidateCount = 32;
 constexpr Duration kMinBackoff = 1s;
 constexpr Duration kMaxBackoff = 10min;
 
@@ -72,6 +73,7 @@ Task<> ChunkRebuilder::StartTask(ChunkId chunk_id) {
   task->bytes_per_second = *rate;
   task->rate_fraction = GetRebuildFraction();
   attempts_[chunk_id].next_time = kNoDeadline;
+  term_.GetStripeSpreads().RecordCopy(chunk_id, task->destination.value());
   tasks_.Spawn(RunTask(*std::move(task)));
 }
 
@@ -97,7 +99,7 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(ChunkId chunk_id, uint32_t at
       context_.GetState(), *stripe,
       [&](ChunkId member_id) { return SelectSources(member_id, attempt_count); }));
   const DiskList holders = SelectSources(chunk_id, attempt_count);
-  const std::optional<DiskIndex> destination = ChooseDestination(holders, attempt_count);
+  const std::optional<DiskIndex> destination = ChooseDestination(chunk_id, holders, attempt_count);
   if (!destination || !CanDecodeMember(*layout, chunk_id)) return std::nullopt;
   const size_t input_count = stripe->GetDataChunkIds().size();
   return RepairTask{.request = {.priority = RepairPriority::kLastReplica,
@@ -128,7 +130,8 @@ DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count)
   return disks;
 }
 
-std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const DiskList& holders,
+std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(ChunkId chunk_id,
+                                                           const DiskList& holders,
                                                            uint32_t attempt_count) const {
   const DiskCatalog& catalog = context_.GetCatalog();
   // Repair in place preserves the copyset.
@@ -137,7 +140,11 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const DiskList& holde
   }
   const std::vector<DiskIndex>& disks = catalog.GetWritableDisks();
   if (disks.empty()) return std::nullopt;
-  return disks[context_.runtime.GetRandomBelow(disks.size())];
+  DiskList candidates(kCandidateCount);
+  for (DiskIndex& disk : candidates) disk = disks[context_.runtime.GetRandomBelow(disks.size())];
+  const DiskList conflicts = term_.GetStripeSpreads().FindConflicts(chunk_id, {}, candidates);
+  return *std::ranges::find_if(
+      candidates, [&](DiskIndex disk) { return std::ranges::count(conflicts, disk) == 0; });
 }
 
 }  // namespace rackfs

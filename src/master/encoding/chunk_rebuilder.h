@@ -41,7 +41,8 @@ class ChunkRebuilder {
   std::optional<RepairTask> PlanTask(ChunkId chunk_id, uint32_t attempt_count) const;
   // The first attempt reads one good replica of a member. Later ones may read all its replicas.
   DiskList SelectSources(ChunkId chunk_id, uint32_t attempt_count) const;
-  std::optional<DiskIndex> ChooseDestination(const DiskList& holders, uint32_t attempt_count) const;
+  std::optional<DiskIndex> ChooseDestination(ChunkId chunk_id, const DiskList& holders,
+                                             uint32_t attempt_count) const;
 
   LeaderTerm& term_;
   LeaderContext& context_;

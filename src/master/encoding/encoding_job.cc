@@ -61,15 +61,16 @@ Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
   CO_RETURN_IF_ERROR(context_.CheckActive());
   proto::ClusterCommand command;
   proto::StartStripe& start = *command.mutable_start_stripe();
-  start.mutable_code()->set_data_position_count(options_.data_position_count);
+  start.mutable_code()->set_data_position_count(kMaxStripeDataCount);
   std::vector<ServerSet> member_servers;
   for (const StripePlan::Member& member : plan.members) {
     start.add_data_chunk_ids(member.chunk_id);
     member_servers.push_back(member.servers);
     parity_length_ = std::max(parity_length_, member.length);
   }
-  while (parity_disks_.size() < options_.parity_count) {
-    CO_ASSIGN_OR_RETURN(const DiskList disks, PlaceParityMember(term_, options_, member_servers));
+  while (parity_disks_.size() < kStripeParityCount) {
+    CO_ASSIGN_OR_RETURN(const DiskList disks,
+                        term_.PlaceParity(StripeOccupancy(member_servers), spread_));
     parity_disks_.push_back(disks);
     member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
     proto::StartStripe::ParityPlacement& placement = *start.add_parity_placements();
@@ -89,7 +90,7 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
   proto::ClusterCommand command;
   proto::CommitStripe& commit = *command.mutable_commit_stripe();
   commit.set_stripe_id(stripe_id_);
-  for (size_t index = 0; index < options_.parity_count; ++index) {
+  for (size_t index = 0; index < kStripeParityCount; ++index) {
     proto::ChunkSummary chunk;
     chunk.set_chunk_id(parity_chunk_ids_[index]);
     chunk.set_length(parity_length_);
@@ -152,7 +153,7 @@ absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const
   const std::span<const ChunkId> data_ids = stripe->GetDataChunkIds();
   // Each parity member must contribute to a decoded member, or be compared with the others.
   const std::span<const ChunkId> decoded_ids = data_ids.first(
-      phase == Phase::kVerification ? std::min(options_.parity_count, data_ids.size()) : 0);
+      phase == Phase::kVerification ? std::min(kStripeParityCount, data_ids.size()) : 0);
   absl::Status status;
   proto::StripeLayout layout =
       BuildStripeLayout(context_.GetState(), *stripe, [&](ChunkId chunk_id) -> DiskList {
@@ -167,7 +168,7 @@ absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const
         return {};
       });
   RETURN_IF_ERROR(status);
-  for (size_t index = 0; index < options_.parity_count; ++index) {
+  for (size_t index = 0; index < kStripeParityCount; ++index) {
     proto::StripeLayout::Member& parity =
         *layout.mutable_members(static_cast<int>(data_ids.size() + index));
     parity.mutable_chunk()->set_length(parity_length_);
@@ -228,7 +229,7 @@ ResourceList EncodingJob::ListResources(DiskIndex disk,
       CountInputs(request.stripe(), request.offset() + request.length() - 1);
   return ListStripeResources(context_.GetServers(), term_.GetBudget(), request.stripe(), disk,
                              request.offset(), input_count,
-                             request.stores_parity() ? options_.parity_count : 0);
+                             request.stores_parity() ? kStripeParityCount : 0);
 }
 
 Task<absl::Status> EncodingJob::DistributeParity(proto::ChunkSummary parity, DiskList disks) {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "master/control/leader_term.h"
+#include "master/control/placement/stripe_planner.h"
 #include "master/encoding/stripe_budget.h"
-#include "master/encoding/stripe_planner.h"
 
 namespace rackfs {
 
@@ -25,10 +25,10 @@ class EncodingJob {
     std::function<bool()> should_hold_replaced_members;
   };
 
-  EncodingJob(LeaderTerm& term, StripePlanner::Options options, Callbacks callbacks)
+  EncodingJob(LeaderTerm& term, StripeSpread spread, Callbacks callbacks)
       : term_(term),
         context_(term.GetContext()),
-        options_(options),
+        spread_(spread),
         callbacks_(std::move(callbacks)) {}
 
   // Call it once. A failed job removes its stripe, unless the term has ended.
@@ -61,7 +61,8 @@ class EncodingJob {
 
   LeaderTerm& term_;
   LeaderContext& context_;
-  const StripePlanner::Options options_;
+  // Of the parity.
+  const StripeSpread spread_;
   const Callbacks callbacks_;
   StripeId stripe_id_ = 0;
   uint64_t parity_length_ = 0;

@@ -41,12 +41,13 @@ StripeEncoder::StripeEncoder(LeaderTerm& term, const MasterSettings& settings,
       jobs_(context_.runtime) {}
 
 Task<> StripeEncoder::RunPasses() {
+  term_.GetEncodingState().chunk_bytes = settings_.chunk_bytes;
   TimePoint pass_time = context_.GetTime();
   for (TimePoint complete_pass_time = pass_time; context_.IsActive();
        co_await context_.Sleep(kPollInterval)) {
-    const absl::StatusOr<StripePlanner::Options> options = RefreshOptions();
-    if (!options.ok()) continue;
-    options_ = *options;
+    const absl::StatusOr<StripeShape> shape = RefreshShape();
+    if (!shape.ok()) continue;
+    shape_ = *shape;
     const TimePoint now = context_.GetTime();
     if (std::exchange(term_.GetEncodingState().is_pass_requested, false) ||
         now - complete_pass_time >= settings_.parity_interval) {
@@ -54,30 +55,30 @@ Task<> StripeEncoder::RunPasses() {
       co_await RunCompletePass();
     } else if (now - pass_time >= settings_.parity_interval / kPassesPerInterval) {
       pass_time = now;
-      StripePlanner planner(options_);
+      StripePlanner planner(shape_);
       co_await PlanUnprotectedChunks(planner);
     }
   }
   co_await jobs_.Join();
 }
 
-absl::StatusOr<StripePlanner::Options> StripeEncoder::RefreshOptions() {
-  absl::StatusOr<StripePlanner::Options> options;
+absl::StatusOr<StripeShape> StripeEncoder::RefreshShape() {
+  absl::StatusOr<StripeShape> shape;
   if (!settings_.enable_parity) {
-    options = absl::FailedPreconditionError("parity.enable is false");
+    shape = absl::FailedPreconditionError("parity.enable is false");
   } else if (!context_.GetState().HasFeatureLevel(kFeatureLevel4)) {
-    options = absl::FailedPreconditionError("parity needs feature level 4");
+    shape = absl::FailedPreconditionError("parity needs feature level 4");
   } else if (!context_.AllowsChanges()) {
-    options = absl::FailedPreconditionError("the masters are frozen or unconfirmed");
+    shape = absl::FailedPreconditionError("the masters are frozen or unconfirmed");
   } else {
-    options = ChooseStripeOptions(context_);
+    shape = ChooseStripeShape(term_);
   }
-  term_.GetEncodingState().inactive_reason = std::string(options.status().message());
-  return options;
+  term_.GetEncodingState().inactive_reason = std::string(shape.status().message());
+  return shape;
 }
 
 Task<> StripeEncoder::RunCompletePass() {
-  StripePlanner planner(options_);
+  StripePlanner planner(shape_);
   merge_debt_ = std::max<int64_t>(merge_debt_ - kMergedMembersPerPass, 0);
   const bool merges_stripes = merge_debt_ == 0 && throttle_.HasFreeSlot();
   // A plan is never divided, so stripes go first, and single chunks fill them up.
@@ -118,8 +119,7 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
     const auto& shard = get_stripes().GetShards().GetPage(index);
     const bool is_empty = shard.empty();
     for (const auto& [stripe_id, stripe] : shard) {
-      if (stripe.vacancy_unix_ms ||
-          2 * stripe.GetDataChunkIds().size() <= stripe.data_position_count ||
+      if (stripe.vacancy_unix_ms || 2 * stripe.GetDataChunkIds().size() <= shape_.max_data_count ||
           outages.CountAbsentMembers(stripe_id) > 0) {
         stripe_ids.push_back(stripe_id);
       }
@@ -141,8 +141,7 @@ StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe, bool merges_stri
   const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
                                   stripe.stripe_id) > stripe.parity_count;
   const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe);
-  if (!is_required && (!merges_stripes || 2 * data_ids.size() > stripe.data_position_count))
-    return {};
+  if (!is_required && (!merges_stripes || 2 * data_ids.size() > shape_.max_data_count)) return {};
   return {.members = ListMembers(data_ids), .replaced_count = 1, .is_required = is_required};
 }
 
@@ -176,8 +175,7 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
   });
   if (plan.members.empty()) co_return;
   const uint64_t parity_bytes =
-      options_.parity_count *
-      std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
+      kStripeParityCount * std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
   if (pending_parity_bytes_ + parity_bytes > ComputeWritableBytes(context_) / kWritableSpaceDivisor)
     co_return;
   for (const StripePlan::Member& member : plan.members) {
@@ -199,7 +197,7 @@ Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id,
   static auto& failures =
       GetCounter("rackfs_master_failed_stripes_total", "Attempts to encode a stripe that failed");
   EncodingJob job(
-      term_, options_,
+      term_, shape_.spread,
       {.get_rate_fraction = [&] { return throttle_.GetRateFraction(job_id); },
        .should_hold_replaced_members = [&] { return ShouldHoldReplacedMembers(plan); }});
   const absl::Status status = co_await job.EncodeStripe(plan);

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "master/control/leader_term.h"
+#include "master/control/placement/stripe_planner.h"
 #include "master/encoding/encoding_throttle.h"
-#include "master/encoding/stripe_planner.h"
 #include "master/master_options.h"
 
 namespace rackfs {
@@ -25,7 +25,7 @@ class StripeEncoder {
 
  private:
   // Fails if no stripe can be created, and records that reason for the status.
-  absl::StatusOr<StripePlanner::Options> RefreshOptions();
+  absl::StatusOr<StripeShape> RefreshShape();
   // Also replaces stripes, and starts those that are not full.
   Task<> RunCompletePass();
   Task<> PlanUnprotectedChunks(StripePlanner& planner);
@@ -46,7 +46,7 @@ class StripeEncoder {
   EncodingThrottle throttle_;
   TaskGroup jobs_;
   // Of the current pass.
-  StripePlanner::Options options_;
+  StripeShape shape_;
   // The members that merges have rewritten beyond their allowance. Merges wait until it is zero.
   int64_t merge_debt_ = 0;
   // The parity that the running jobs will store.

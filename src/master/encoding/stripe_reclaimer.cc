@@ -9,9 +9,6 @@
 namespace rackfs {
 namespace {
 
-// A stripe is replaced once this part of its data members is vacant, or one has been for this long.
-constexpr size_t kVacancyDivisor = 16;
-constexpr Duration kReplacementAge = kMaxVacancyAge - 10 * 24h;
 // The rest is for gc.deletion_delay, and for the repair that a removal may have to wait for.
 constexpr Duration kRemovalAge = kMaxVacancyAge - 2 * 24h;
 
@@ -123,8 +120,7 @@ bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe) {
   const size_t vacant_count = std::ranges::count(data_ids, kStripeOwner, [&](ChunkId chunk_id) {
     return context.GetChunks().GetOwner(chunk_id);
   });
-  return vacant_count * kVacancyDivisor >= data_ids.size() ||
-         GetVacancyAge(context, stripe) >= kReplacementAge;
+  return IsReplacementDue(data_ids.size(), vacant_count, GetVacancyAge(context, stripe));
 }
 
 Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled) {

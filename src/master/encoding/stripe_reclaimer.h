@@ -1,13 +1,11 @@
 #pragma once
 
 #include "master/control/leader_term.h"
+#include "master/control/placement/stripe_vacancy.h"
 
 // The rules by which stripes release their deleted members; see docs/design/parity.md.
 
 namespace rackfs {
-
-// No deleted member is stored for longer.
-inline constexpr Duration kMaxVacancyAge = 90 * 24h;
 
 // Returns the time since the first member of `stripe` became vacant, or zero if none is.
 Duration GetVacancyAge(const LeaderContext& context, const Stripe& stripe);

@@ -12,6 +12,7 @@ namespace {
 using enum DeletionBlocker;
 
 constexpr uint32_t kPageSize = 1024;
+constexpr double kNearlyFullFraction = 0.9;
 
 }  // namespace
 
@@ -25,7 +26,12 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
 
   if (kind == RemovalKind::kFile) {
     if (const auto blocker = FindDiskBlocker(disk)) return blocker;
-    if (deletion.log_index > context_.deletion_delay_tracker.GetDueIndex()) return kDelay;
+    // Only a trim records a length. The chunk then keeps three verified replicas.
+    const bool is_urgent = deletion.length != 0 &&
+                           state.GetChunks().FindChunk(chunk_id) != nullptr && IsNearlyFull(disk);
+    const DeletionDelayTracker& delays = context_.deletion_delay_tracker;
+    if (deletion.log_index > (is_urgent ? delays.GetShortDueIndex() : delays.GetDueIndex()))
+      return kDelay;
   }
   if (state.GetChunks().FindChunk(chunk_id) == nullptr) {
     if (MayMasterLackCompaction(chunk_id, deletion)) return kLaggingMaster;
@@ -47,6 +53,12 @@ std::optional<DeletionBlocker> DeletionChecker::FindDiskBlocker(DiskIndex disk) 
   if (GetRateFraction(policy.has_deletion_rate(), policy.deletion_rate()) == 0) return kPolicy;
   if (!context_.CheckCallable(disk).ok()) return kUnreachableDisk;
   return std::nullopt;
+}
+
+bool DeletionChecker::IsNearlyFull(DiskIndex disk) const {
+  if (disk >= context_.GetCatalog().GetDiskCount()) return false;
+  const DiskView& view = context_.GetCatalog().GetDisk(disk);
+  return view.is_full || (view.capacity_bytes > 0 && view.GetUsedFraction() >= kNearlyFullFraction);
 }
 
 std::optional<DeletionBlocker> DeletionChecker::PrepareRemoval(DiskIndex disk, ChunkId chunk_id,

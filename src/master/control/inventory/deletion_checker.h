@@ -37,6 +37,10 @@ class DeletionChecker {
   // The part of FindBlocker() that is equal for all files of `disk`.
   std::optional<DeletionBlocker> FindDiskBlocker(DiskIndex disk) const;
 
+  // True if the trimmed replicas of `disk` wait only for DeletionDelayTracker::kShortDelay, because
+  // they would soon keep it from accepting new chunks.
+  bool IsNearlyFull(DiskIndex disk) const;
+
   // Like FindBlocker(), and requests the verification if that is the result.
   std::optional<DeletionBlocker> PrepareRemoval(DiskIndex disk, ChunkId chunk_id, RemovalKind kind);
 

@@ -31,13 +31,22 @@ ReplicaDeleter::ReplicaDeleter(LeaderContext& context, DeletionChecker& deletion
 }
 
 void ReplicaDeleter::RecordDeletion(DiskIndex disk) {
-  queue_.Schedule(disk, context_.settings.deletion_delay + GetPollInterval());
+  queue_.Schedule(disk, deletion_checker_.IsNearlyFull(disk)
+                            ? GetPollInterval(disk)
+                            : context_.settings.deletion_delay + GetPollInterval(disk));
+}
+
+Duration ReplicaDeleter::GetPollInterval(DiskIndex disk) const {
+  const Duration interval = context_.deletion_delay_tracker.GetPollInterval();
+  return deletion_checker_.IsNearlyFull(disk)
+             ? std::min(interval, DeletionDelayTracker::kShortDelay)
+             : interval;
 }
 
 Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   if (context_.GetState().GetPendingDeletions(disk).empty()) co_return absl::OkStatus();
   if (deletion_checker_.FindDiskBlocker(disk)) {
-    queue_.Schedule(disk, std::max(GetPollInterval(), kBatchInterval));
+    queue_.Schedule(disk, std::max(GetPollInterval(disk), kBatchInterval));
     co_return absl::OkStatus();
   }
 
@@ -49,7 +58,7 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   proto::ClusterCommand command;
   proto::CompleteDeletions& completion = *command.mutable_complete_deletions();
   completion.set_disk_id(request.disk_id());
-  completion.set_through_log_index(context_.deletion_delay_tracker.GetDueIndex());
+  completion.set_through_log_index(context_.deletion_delay_tracker.GetShortDueIndex());
   if (!request.deletions().empty()) {
     CO_ASSIGN_OR_RETURN(
         const proto::ReplicaOutcomes reply,
@@ -67,8 +76,8 @@ Task<absl::Status> ReplicaDeleter::DeleteBatch(DiskIndex disk) {
   }
   CO_RETURN_IF_ERROR(
       co_await deletion_checker_.DropAbsentReplicas(disk, std::move(kept_chunk_ids)));
-  queue_.Schedule(
-      disk, cursors_.contains(disk) ? kBatchInterval : std::max(GetPollInterval(), kBatchInterval));
+  queue_.Schedule(disk, cursors_.contains(disk) ? kBatchInterval
+                                                : std::max(GetPollInterval(disk), kBatchInterval));
   co_return absl::OkStatus();
 }
 

@@ -27,7 +27,7 @@ class ReplicaDeleter {
   proto::DeleteReplicasRequest SelectDeletions(DiskIndex disk, size_t max_count,
                                                std::vector<ChunkId>& kept_chunk_ids);
 
-  Duration GetPollInterval() const { return context_.deletion_delay_tracker.GetPollInterval(); }
+  Duration GetPollInterval(DiskIndex disk) const;
 
   LeaderContext& context_;
   DeletionChecker& deletion_checker_;

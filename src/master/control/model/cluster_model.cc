@@ -55,14 +55,19 @@ ClusterModel::ClusterModel(const Options& options)
       budget_(catalog_),
       queue_(catalog_, budget_),
       scheduler_(catalog_, placement_, queue_, budget_) {
+  ServerIndex server = 0;
   for (RackIndex rack = 0; rack < options.rack_sizes.size(); ++rack) {
-    for (size_t count = 0; count < options.rack_sizes[rack]; ++count) {
-      const auto disk = static_cast<DiskIndex>(catalog_.GetDiskCount());
+    for (size_t count = 0; count < options.rack_sizes[rack]; ++count, ++server) {
       const uint32_t shared_count = options.first_host_server_count;
-      catalog_.PutDisk(disk, {.rack = rack,
-                              .server = disk,
-                              .host_server_count = count < shared_count ? shared_count : 1});
-      SetCapacity(disk, kDefaultCapacityBytes);
+      DiskView view = {.rack = rack,
+                       .server = server,
+                       .host_server_count = count < shared_count ? shared_count : 1,
+                       .capacity_bytes = kDefaultCapacityBytes,
+                       .available_bytes = kDefaultCapacityBytes};
+      if (options.zone_count > 0) view.zone = rack % options.zone_count;
+      for (size_t index = 0; index < options.disks_per_server; ++index) {
+        catalog_.PutDisk(static_cast<DiskIndex>(catalog_.GetDiskCount()), view);
+      }
     }
   }
 }

@@ -9,8 +9,8 @@
 
 namespace rackfs {
 
-// Drives the placement and repair policies without servers, for tests and benchmarks. Each server
-// has one disk, and a task takes exactly its nominal duration plus a fixed latency.
+// Drives the placement and repair policies without servers, for tests and benchmarks. A task
+// takes exactly its nominal duration plus a fixed latency.
 class ClusterModel {
  public:
   struct Options {
@@ -23,6 +23,10 @@ class ClusterModel {
     uint32_t first_host_server_count = 1;
     // One log command, one round trip and one sync.
     Duration task_latency = 10ms;
+    // RepairLostRack() requires one.
+    size_t disks_per_server = 1;
+    // Unless this is zero, rack N is in zone N % zone_count.
+    uint32_t zone_count = 0;
   };
 
   struct RepairResult {

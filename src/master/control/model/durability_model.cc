@@ -1,6 +1,7 @@
 #include "master/control/model/durability_model.h"
 
 #include <algorithm>
+#include <set>
 
 #include "master/control/control_settings.h"
 
@@ -20,11 +21,13 @@ double ToYears(Duration duration) { return ToSeconds(duration) / ToSeconds(kYear
 
 DurabilityModel::DurabilityModel(const Options& options)
     : options_(options),
-      layout_(options.cluster, options.disk_capacities, options.sample_count),
-      server_count_(layout_.GetDisks().size()),
+      layout_(options.cluster, options.disk_capacities, options.sample_count, options.has_parity),
+      disk_count_(layout_.GetDisks().size()),
+      power_cut_{disk_count_ / options.cluster.disks_per_server, options.power_cut_fraction},
       budget_(layout_.GetCatalog()),
       queue_(layout_.GetCatalog(), budget_),
-      scheduler_(layout_.GetCatalog(), layout_.GetPolicy(), queue_, budget_),
+      scheduler_(layout_.GetCatalog(), layout_.GetPolicy(), queue_, budget_,
+                 options.has_parity && options.keeps_spread ? &layout_.GetStripes() : nullptr),
       random_(~options.cluster.seed),
       is_sample_busy_(options.sample_count) {}
 
@@ -34,7 +37,8 @@ DurabilityModel::YearResult DurabilityModel::RunYear() {
   for (int round = 0; round < kTrialRoundsPerYear; ++round) {
     events_.emplace(now_ + Duration(random_() % kYear.count()), [this] {
       result_.power_cut_loss_probability +=
-          layout_.SampleLossProbability(GetPowerCutFailureCount(), random_) / kTrialRoundsPerYear;
+          layout_.SampleLossProbability(power_cut_.GetFailureCount(), random_) /
+          kTrialRoundsPerYear;
     });
   }
   while (now_ < end_time) {
@@ -48,20 +52,21 @@ DurabilityModel::YearResult DurabilityModel::RunYear() {
     AdvanceTime(std::min(pass_time, end_time));
     RunRepairPass();
   }
-  ReplaceOldData();
+  layout_.ReplaceOldData(options_.turnover_fraction, random_);
   layout_.Rebalance();
+  result_.stripes = layout_.GetStripes().ComputeSummary(power_cut_);
   result_.copyset_count = layout_.CountCopysets();
   std::tie(result_.min_used_fraction, result_.max_used_fraction) = layout_.GetUsedRange();
   return std::exchange(result_, {});
 }
 
 void DurabilityModel::ScheduleFailures(TimePoint end_time) {
-  SchedulePoissonEvents(options_.disk_failure_rate * static_cast<double>(server_count_), end_time,
-                        [this] { StartIncident(IncidentKind::kDiskFailure, DrawLiveDisks(1)); });
+  SchedulePoissonEvents(options_.disk_failure_rate * static_cast<double>(disk_count_), end_time,
+                        [this] { StartIncident(IncidentKind::kDiskFailure, {DrawLiveDisk()}); });
   SchedulePoissonEvents(options_.rack_loss_rate, end_time,
                         [this] { StartIncident(IncidentKind::kRackLoss, DrawRack()); });
   SchedulePoissonEvents(options_.power_cut_rate, end_time, [this] {
-    StartIncident(IncidentKind::kPowerCut, DrawLiveDisks(GetPowerCutFailureCount()));
+    StartIncident(IncidentKind::kPowerCut, DrawServers(power_cut_.GetFailureCount()));
   });
 }
 
@@ -75,11 +80,20 @@ void DurabilityModel::SchedulePoissonEvents(double yearly_rate, TimePoint end_ti
   }
 }
 
-std::vector<DiskIndex> DurabilityModel::DrawLiveDisks(size_t count) {
-  std::vector<DiskIndex> disks;
-  while (disks.size() < count) {
+DiskIndex DurabilityModel::DrawLiveDisk() {
+  while (true) {
     const auto disk = static_cast<DiskIndex>(random_() % layout_.GetDisks().size());
-    if (layout_.IsAlive(disk) && std::ranges::count(disks, disk) == 0) disks.push_back(disk);
+    if (layout_.IsAlive(disk)) return disk;
+  }
+}
+
+std::vector<DiskIndex> DurabilityModel::DrawServers(size_t count) {
+  std::set<ServerIndex> servers;
+  while (servers.size() < count) servers.insert(layout_.GetDisks()[DrawLiveDisk()].server);
+  std::vector<DiskIndex> disks;
+  for (DiskIndex disk = 0; disk < layout_.GetDisks().size(); ++disk) {
+    if (layout_.IsAlive(disk) && servers.contains(layout_.GetDisks()[disk].server))
+      disks.push_back(disk);
   }
   return disks;
 }
@@ -91,10 +105,6 @@ std::vector<DiskIndex> DurabilityModel::DrawRack() {
     if (layout_.IsAlive(disk) && layout_.GetDisks()[disk].rack == rack) disks.push_back(disk);
   }
   return disks;
-}
-
-size_t DurabilityModel::GetPowerCutFailureCount() const {
-  return std::lround(options_.power_cut_fraction * static_cast<double>(server_count_));
 }
 
 void DurabilityModel::StartIncident(IncidentKind kind, const std::vector<DiskIndex>& disks) {
@@ -112,7 +122,7 @@ void DurabilityModel::FailDisk(DiskIndex disk) {
   last_replica_counts_.erase(disk);
   // Rot stays undetected for half a scrub period on average.
   const double rot_probability = options_.rot_rate * ToYears(ControlSettings().scrub_period / 2) *
-                                 static_cast<double>(server_count_) /
+                                 static_cast<double>(disk_count_) /
                                  static_cast<double>(options_.sample_count * kReplicaCount);
   for (const SampleIndex sample : layout_.ListSamples(disk)) {
     const DiskList live_disks = layout_.ListLiveDisks(sample);
@@ -129,8 +139,11 @@ void DurabilityModel::DeclareDead(DiskIndex disk) {
 }
 
 void DurabilityModel::AdvanceTime(TimePoint time) {
-  result_.last_replica_loss_count += options_.disk_failure_rate * ToYears(time - now_) *
-                                     static_cast<double>(last_replica_counts_.size());
+  const double failure_probability = options_.disk_failure_rate * ToYears(time - now_);
+  for (const auto& [disk, sample_count] : last_replica_counts_) {
+    result_.last_replica_loss_count += failure_probability;
+    result_.last_replica_sample_count += failure_probability * static_cast<double>(sample_count);
+  }
   now_ = time;
 }
 
@@ -163,6 +176,7 @@ void DurabilityModel::FinishTask(const RepairTask& task) {
   for (const ChunkId chunk_id : task.chunk_ids) {
     const auto sample = static_cast<SampleIndex>(chunk_id);
     is_sample_busy_[sample] = false;
+    layout_.GetStripes().ForgetCopy(sample);
     if (is_alive(destination) && std::ranges::any_of(task.sources, is_alive)) {
       const DiskList live_disks = layout_.ListLiveDisks(sample);
       if (live_disks.size() == 1 && --last_replica_counts_[live_disks.front()] == 0) {
@@ -180,23 +194,14 @@ void DurabilityModel::FinishTask(const RepairTask& task) {
 void DurabilityModel::AssessSample(SampleIndex sample) {
   is_pass_requested_ = true;
   if (is_sample_busy_[sample]) return;
-  // New data takes the place of lost data, so that later trials do not count the loss again.
-  if (layout_.ListLiveDisks(sample).empty()) layout_.RewriteSample(sample);
+  // Later trials must not count the loss again.
+  if (layout_.ListLiveDisks(sample).empty()) layout_.RebuildSample(sample);
   const auto [first, second, third] = layout_.GetSample(sample);
   const ChunkAssessment assessment = AssessChunk({{first}, {second}, {third}}, layout_.GetDisks());
   if (assessment.request) {
     queue_.PutChunk(sample, ReplicaLayout::kSampleBytes, *assessment.request);
   } else {
     queue_.RemoveChunk(sample);
-  }
-}
-
-void DurabilityModel::ReplaceOldData() {
-  std::bernoulli_distribution is_replaced(options_.turnover_fraction);
-  for (SampleIndex sample = 0; sample < layout_.GetSampleCount(); ++sample) {
-    if (is_replaced(random_) && layout_.ListLiveDisks(sample).size() == kReplicaCount) {
-      layout_.RewriteSample(sample);
-    }
   }
 }
 

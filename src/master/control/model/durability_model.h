@@ -21,7 +21,11 @@ class DurabilityModel {
   struct Options {
     ClusterModel::Options cluster = {.rack_sizes = std::vector<size_t>(400, 30)};
     std::vector<uint64_t> disk_capacities = {14'000'000'000'000};
+    // Includes the parity.
     size_t sample_count = 10'000'000;
+    bool has_parity = false;
+    // If false, repair ignores stripes.
+    bool keeps_spread = true;
     // Yearly rates. The first two are for each disk.
     double disk_failure_rate = 0.02;
     double rot_rate = 0.1;
@@ -37,13 +41,16 @@ class DurabilityModel {
   enum class IncidentKind { kDiskFailure, kRackLoss, kPowerCut };
 
   struct YearResult {
-    // The fraction of the trial power cuts that would have lost data.
+    // The fraction of the trial power cuts that would have destroyed all replicas of a sample.
     double power_cut_loss_probability = 0;
     // The expected number of losses from the failure or the rot of a last replica.
     double last_replica_loss_count = 0;
+    // The expected number of samples that those failures, without the rot, lose.
+    double last_replica_sample_count = 0;
     // For each IncidentKind, the times from a failure until all of its replicas were replaced.
     std::array<std::vector<double>, 3> repair_seconds;
-    // These three are as of the end of the year.
+    // These are as of the end of the year.
+    SampleStripes::Summary stripes;
     size_t copyset_count = 0;
     double min_used_fraction = 0;
     double max_used_fraction = 0;
@@ -64,9 +71,10 @@ class DurabilityModel {
   void ScheduleFailures(TimePoint end_time);
   void SchedulePoissonEvents(double yearly_rate, TimePoint end_time,
                              const std::function<void()>& event);
-  std::vector<DiskIndex> DrawLiveDisks(size_t count);
+  DiskIndex DrawLiveDisk();
+  // These two return live disks.
+  std::vector<DiskIndex> DrawServers(size_t count);
   std::vector<DiskIndex> DrawRack();
-  size_t GetPowerCutFailureCount() const;
   void StartIncident(IncidentKind kind, const std::vector<DiskIndex>& disks);
   void FailDisk(DiskIndex disk);
   void DeclareDead(DiskIndex disk);
@@ -75,11 +83,11 @@ class DurabilityModel {
   void RunRepairPass();
   void FinishTask(const RepairTask& task);
   void AssessSample(SampleIndex sample);
-  void ReplaceOldData();
 
   const Options options_;
   ReplicaLayout layout_;
-  const size_t server_count_;
+  const size_t disk_count_;
+  const PowerCut power_cut_;
   BandwidthBudget budget_;
   RepairQueue queue_;
   RepairScheduler scheduler_;

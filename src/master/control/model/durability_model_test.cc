@@ -62,6 +62,18 @@ TEST(DurabilityModelTest, RepairAndRebalancingKeepTheNumberOfCopysetsBounded) {
   EXPECT_GT(model.GetLayout().GetDisks().size(), 3 * kServerCount);
 }
 
+TEST(DurabilityModelTest, RepairAndRebalancingKeepStripesOnDistinctServers) {
+  const auto get_overlapping_fraction = [](bool keeps_spread) {
+    DurabilityModel::Options options = MakeOptions(0);
+    options.sample_count /= 8;
+    options.has_parity = true;
+    options.keeps_spread = keeps_spread;
+    return DurabilityModel(options).RunYear().stripes.overlapping_fraction;
+  };
+  EXPECT_EQ(get_overlapping_fraction(true), 0);
+  EXPECT_GT(get_overlapping_fraction(false), 0.5);
+}
+
 TEST(DurabilityModelTest, UnequalRacksAndDisksStayBalanced) {
   DurabilityModel::Options options = MakeOptions(60);
   options.disk_capacities = {1'500'000'000'000, 3'000'000'000'000, 6'000'000'000'000};

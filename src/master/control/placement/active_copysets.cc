@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "master/control/placement/stripe_spread.h"
 
 namespace rackfs {
@@ -11,6 +13,8 @@ namespace {
 // journal/stripe-placement.md measures these.
 constexpr size_t kMinBaseCount = 2 * (kMaxStripeDataCount + kStripeParityCount);
 constexpr size_t kMaxBaseCount = 256;
+// A server in more sets would receive more chunks than full stripes can take from it.
+constexpr size_t kMaxBaseSetsPerServer = 2;
 constexpr size_t kMaxEntryCount = 16'384;
 // More bytes lower the risk, but leave the repair of a disk with fewer sources.
 constexpr int64_t kBytesPerDisk = 16 * kGiB;
@@ -54,7 +58,7 @@ std::optional<ActiveCopysets::Placement> ActiveCopysets::TryEntry(
   const bool is_new = !placement;
   if (is_new) {
     entry.remaining_bytes = 0;
-    const absl::StatusOr<Placement> new_placement = policy_.ChoosePlacement(avoided_disks);
+    const absl::StatusOr<Placement> new_placement = ChooseNewSet(avoided_disks);
     if (!new_placement.ok()) return std::nullopt;
     placement = entry.disks = *new_placement;
   } else if (std::ranges::find_first_of(*placement, avoided_disks) != placement->end()) {
@@ -75,6 +79,20 @@ std::optional<ActiveCopysets::Placement> ActiveCopysets::TryEntry(
   entry.next_use_time = now + FromSeconds(static_cast<double>(chunk_bytes) / kWriteRateFraction /
                                           static_cast<double>(min_bandwidth));
   return placement;
+}
+
+absl::StatusOr<ActiveCopysets::Placement> ActiveCopysets::ChooseNewSet(
+    std::span<const DiskIndex> avoided_disks) {
+  absl::flat_hash_map<ServerIndex, size_t> set_counts;
+  for (const Entry& entry : std::span(entries_).first(base_count_)) {
+    if (entry.remaining_bytes <= 0) continue;
+    for (const DiskIndex disk : entry.disks) ++set_counts[catalog_.GetDisk(disk).server];
+  }
+  return policy_.ChooseAcceptedPlacement(avoided_disks, std::nullopt, [&](const DiskList& disks) {
+    return std::ranges::all_of(disks, [&](DiskIndex disk) {
+      return set_counts[catalog_.GetDisk(disk).server] < kMaxBaseSetsPerServer;
+    });
+  });
 }
 
 std::optional<ActiveCopysets::Placement> ActiveCopysets::ChooseDisks(const Entry& entry) const {

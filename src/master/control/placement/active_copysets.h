@@ -46,6 +46,7 @@ class ActiveCopysets {
   // Returns nullopt if the entry is at its write rate, or cannot serve this writer.
   std::optional<Placement> TryEntry(Entry& entry, TimePoint now, uint64_t chunk_bytes,
                                     std::span<const DiskIndex> avoided_disks);
+  absl::StatusOr<Placement> ChooseNewSet(std::span<const DiskIndex> avoided_disks);
   // Returns the least loaded disk of each server, or nullopt if the servers are no longer suitable.
   std::optional<Placement> ChooseDisks(const Entry& entry) const;
   DiskList ListWritableDisksOfServer(DiskIndex disk) const;

@@ -36,6 +36,7 @@ Task<> Rebalancer::Run() {
       continue;
     }
     co_await zone_spreader_.RequestMoves(kMaxMoveCount / 2);
+    if (context_.IsActive()) co_await stripe_spreader_.RequestMoves(kMaxMoveCount * 3 / 4);
     if (!context_.IsActive()) break;
     ComputeBalances();
     const bool is_imbalanced = std::ranges::any_of(balances_, [](const Balance& balance) {
@@ -145,15 +146,10 @@ std::optional<DiskIndex> Rebalancer::StartMigration(DiskIndex source) {
     return std::nullopt;
   }
 
-  // The trim would remove a copy that leaves the chunk in fewer zones.
-  const DiskCatalog& catalog = context_.GetCatalog();
-  const CopySpread spread = catalog.GetSpread(kept_disks);
-  const bool requires_new_zone = !spread.HasZone(catalog.GetDisk(source).GetDomain().GetZoneKey());
   std::optional<DiskIndex> destination;
   for (const DiskIndex candidate : placement_.FindSubstitutes(kept_disks)) {
     if (candidate >= balances_.size() || migrations_.contains(candidate) ||
-        !RedundancyPolicy::AllowsCopy(spread, catalog.GetDisk(candidate).GetDomain(),
-                                      requires_new_zone)) {
+        !context_.GetCatalog().KeepsZones(kept_disks, source, candidate)) {
       continue;
     }
     const Balance& balance = balances_[candidate];
@@ -184,7 +180,8 @@ Task<size_t> Rebalancer::ContinueMigration(DiskIndex destination) {
     }
     migration.next_slot = *slot + 1;
     if (ListKeptDisks(chunk_id, move.source) == migration.kept_disks &&
-        tracker_.IsChunkOrdinary(chunk_id)) {
+        tracker_.IsChunkOrdinary(chunk_id) &&
+        spreads_.KeepsSpread(chunk_id, migration.kept_disks, destination)) {
       CountMove(move, chunks.FindChunk(chunk_id)->length);
       tracker_.RequestMove(chunk_id, move);
       ++move_count;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "master/control/placement/placement_policy.h"
+#include "master/control/placement/stripe_spreader.h"
 #include "master/control/placement/zone_spreader.h"
 #include "master/control/repair/redundancy_tracker.h"
 
@@ -16,12 +17,14 @@ namespace rackfs {
 class Rebalancer {
  public:
   Rebalancer(LeaderContext& context, const PlacementPolicy& placement, const RepairQueue& queue,
-             RedundancyTracker& tracker)
+             const StripeSpreadTracker& spreads, RedundancyTracker& tracker)
       : context_(context),
         placement_(placement),
         queue_(queue),
+        spreads_(spreads),
         tracker_(tracker),
-        zone_spreader_(context, placement, tracker) {}
+        zone_spreader_(context, placement, spreads, tracker),
+        stripe_spreader_(context, placement, spreads, tracker) {}
 
   Task<> Run();
 
@@ -61,8 +64,10 @@ class Rebalancer {
   LeaderContext& context_;
   const PlacementPolicy& placement_;
   const RepairQueue& queue_;
+  const StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   ZoneSpreader zone_spreader_;
+  StripeSpreader stripe_spreader_;
   std::vector<Balance> balances_;
   // By destination.
   std::map<DiskIndex, Migration> migrations_;

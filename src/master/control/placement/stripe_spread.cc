@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <utility>
 
 #include <absl/container/btree_map.h>
@@ -11,14 +12,8 @@ namespace {
 
 constexpr size_t kCopyCount = kStandardRedundancy.GetCopyCount();
 constexpr size_t kMaxMemberCount = kMaxStripeDataCount + kStripeParityCount;
-// The parity of such a stripe is a tenth of its data.
-constexpr size_t kMinMemberCount = 11 * kStripeParityCount;
-
-StripeSpread RateSharedServerSet(size_t member_count) {
-  if (member_count <= 1) return StripeSpread::kDistinctServerSets;
-  return member_count <= kStripeParityCount ? StripeSpread::kDecodableServerSets
-                                            : StripeSpread::kNone;
-}
+// The parity of such a stripe is just under a tenth of its data.
+constexpr size_t kMinMemberCount = 11 * kStripeParityCount + 1;
 
 // Returns the number of servers with space in each zone or, without three such zones, in each rack.
 std::vector<size_t> CountServersByDomain(const DiskCatalog& catalog) {
@@ -50,6 +45,12 @@ ServerSet GetServerSet(const DiskCatalog& catalog, std::span<const DiskIndex> di
 uint32_t CountToleratedServerFailures(StripeSpread spread) {
   if (spread == StripeSpread::kDistinctServers) return (kStripeParityCount + 1) * kCopyCount - 1;
   return spread == StripeSpread::kNone ? kCopyCount - 1 : kCopyCount;
+}
+
+StripeSpread RateSharedServerSet(size_t member_count) {
+  if (member_count <= 1) return StripeSpread::kDistinctServerSets;
+  return member_count <= kStripeParityCount ? StripeSpread::kDecodableServerSets
+                                            : StripeSpread::kNone;
 }
 
 StripeSpread MeasureStripeSpread(std::span<const ServerSet> members) {
@@ -106,12 +107,13 @@ SpreadCapacity::SpreadCapacity(const DiskCatalog& catalog) {
     for (size_t size = kCopyCount; size > 0; --size)
       set_counts[size] += count * set_counts[size - 1];
   }
+  server_count_ = set_counts[1];
   server_set_count_ = set_counts.back();
   if (server_set_count_ == 0) return;
 
   // Each set needs one server outside the two largest domains, and two outside the largest.
   std::ranges::sort(counts, std::greater());
-  size_t remaining_count = set_counts[1];
+  size_t remaining_count = server_count_;
   disjoint_set_count_ = remaining_count;
   for (size_t index = 0; index < kCopyCount; remaining_count -= counts[index++]) {
     disjoint_set_count_ = std::min(disjoint_set_count_, remaining_count / (kCopyCount - index));
@@ -137,6 +139,14 @@ StripeSpread SpreadCapacity::GetTargetSpread(size_t member_count) const {
   if (2 * member_count <= server_set_count_) return StripeSpread::kDistinctServerSets;
   return member_count <= kStripeParityCount * server_set_count_ ? StripeSpread::kDecodableServerSets
                                                                 : StripeSpread::kNone;
+}
+
+absl::StatusOr<PlacementPolicy::Placement> PlaceParityMember(
+    const DiskCatalog& catalog, PlacementPolicy& policy, const StripeOccupancy& occupancy,
+    StripeSpread spread, std::span<const DiskIndex> avoided_disks) {
+  return policy.ChooseAcceptedPlacement(avoided_disks, std::nullopt, [&](const DiskList& disks) {
+    return occupancy.RateMember(GetServerSet(catalog, disks)) >= spread;
+  });
 }
 
 DiskList FindSpreadConflicts(const DiskCatalog& catalog, const StripeOccupancy& occupancy,

@@ -7,7 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "master/control/placement/disk_catalog.h"
+#include "master/control/placement/placement_policy.h"
 
 // Decides how independently the members of a stripe fail, and how independently they can in a given
 // cluster. Performs no I/O. journal/stripe-placement.md has the measurements.
@@ -36,6 +36,9 @@ inline constexpr size_t kStripeSpreadCount = 4;
 
 // Returns how many servers can be destroyed at once without a loss of encoded data.
 uint32_t CountToleratedServerFailures(StripeSpread spread);
+
+// Returns the spread of a stripe that has `member_count` members on the same three servers.
+StripeSpread RateSharedServerSet(size_t member_count);
 
 // A member that has not exactly three servers can only violate kDistinctServers.
 StripeSpread MeasureStripeSpread(std::span<const ServerSet> members);
@@ -72,6 +75,8 @@ class SpreadCapacity {
  public:
   explicit SpreadCapacity(const DiskCatalog& catalog);
 
+  size_t GetServerCount() const { return server_count_; }
+
   // The most chunks that can be placed so that no server holds two.
   size_t GetDisjointSetCount() const { return disjoint_set_count_; }
 
@@ -82,10 +87,17 @@ class SpreadCapacity {
   StripeSpread GetTargetSpread(size_t member_count) const;
 
  private:
+  size_t server_count_ = 0;
   size_t disjoint_set_count_ = 0;
   // The different sets of servers that one chunk can have.
   uint64_t server_set_count_ = 0;
 };
+
+// Returns the disks of a new parity member beside `occupancy`. If `policy` finds no copyset with
+// `spread`, they have less, because a stripe with less spread is better than none.
+absl::StatusOr<PlacementPolicy::Placement> PlaceParityMember(
+    const DiskCatalog& catalog, PlacementPolicy& policy, const StripeOccupancy& occupancy,
+    StripeSpread spread, std::span<const DiskIndex> avoided_disks = {});
 
 // Returns those of `candidates` that would spread a stripe less than both `target` and another
 // candidate, as the destination of a copy of the member on `kept_disks`. They are never all.

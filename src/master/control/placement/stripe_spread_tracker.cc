@@ -31,7 +31,12 @@ Task<> StripeSpreadTracker::Run() {
 
 void StripeSpreadTracker::RecordChunkChange(ChunkId chunk_id, bool has_running_task) {
   if (!has_running_task) copy_destinations_.erase(chunk_id);
-  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
+  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+  if (stripe == nullptr) return;
+  // The commit of a stripe changes its last member, and the status must not overrate it meanwhile.
+  if (chunk_id == stripe->chunk_ids.back()) {
+    MeasureStripe(stripe->stripe_id);
+  } else {
     changed_stripe_ids_.insert(stripe->stripe_id);
   }
 }
@@ -88,9 +93,8 @@ bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_dis
 
 std::optional<StripeSpread> StripeSpreadTracker::GetWeakestSpread() const {
   const std::optional<StripeShape> shape = GetCapacity().ChooseShape();
-  if (!has_measured_all_ || (!shape && context_.GetState().GetStripes().GetStripeCount() == 0)) {
+  if (!has_measured_all_ || context_.GetState().GetStripes().GetStripeCount() == 0)
     return std::nullopt;
-  }
   const StripeSpread new_spread = shape ? shape->spread : StripeSpread::kDistinctServers;
   for (size_t index = 0; index < static_cast<size_t>(new_spread); ++index) {
     if (weak_stripe_counts_[index] > 0) return static_cast<StripeSpread>(index);

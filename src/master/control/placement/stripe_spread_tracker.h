@@ -43,8 +43,8 @@ class StripeSpreadTracker final : public DestinationAdvisor {
   // The stripes below kDistinctServers, as of their latest measurement. Some may have been removed.
   const absl::btree_map<StripeId, StripeSpread>& GetWeakStripes() const { return weak_stripes_; }
 
-  // Returns the weakest spread of the committed stripes and of a new one, which lags by up to a
-  // second. Returns nullopt until all stripes have been measured, or if there is neither.
+  // Returns the weakest spread of the committed stripes and of a new one. It reflects a repair up
+  // to a second late. Returns nullopt until all stripes have been measured, or if there is none.
   std::optional<StripeSpread> GetWeakestSpread() const;
 
  private:

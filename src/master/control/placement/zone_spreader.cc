@@ -48,9 +48,19 @@ std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
     DiskList kept_disks = disks;
     kept_disks.erase(kept_disks.begin() + index);
     if (catalog.GetSpread(kept_disks).GetZoneCount() < spread.GetZoneCount()) continue;
-    const DiskList destinations = placement_.FindSubstitutes(kept_disks);
+    DiskList destinations = placement_.FindSubstituteCandidates(kept_disks);
     if (destinations.empty()) continue;
-    return ReplicaMove{disks[index], destinations[GetChunkSlot(chunk_id) % destinations.size()]};
+    const DiskList conflicts = spreads_.FindConflicts(chunk_id, kept_disks, destinations);
+    const auto has_conflict = [&](DiskIndex disk) {
+      return std::ranges::count(conflicts, disk) > 0;
+    };
+    destinations.erase(std::ranges::remove_if(destinations, has_conflict).begin(),
+                       destinations.end());
+    // As in a repair, few destinations keep the number of copysets low.
+    const size_t choice_count = std::min(
+        destinations.size(),
+        placement_.GetSubstituteLimit(disks[index], catalog.GetDisk(disks[index]).stored_bytes));
+    return ReplicaMove{disks[index], destinations[GetChunkSlot(chunk_id) % choice_count]};
   }
   return std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "master/control/placement/placement_policy.h"
+#include "master/control/placement/stripe_spread_tracker.h"
 #include "master/control/repair/redundancy_tracker.h"
 
 namespace rackfs {
@@ -12,8 +13,9 @@ namespace rackfs {
 // while a zone was not writable.
 class ZoneSpreader {
  public:
-  ZoneSpreader(LeaderContext& context, const PlacementPolicy& placement, RedundancyTracker& tracker)
-      : context_(context), placement_(placement), tracker_(tracker) {}
+  ZoneSpreader(LeaderContext& context, const PlacementPolicy& placement,
+               const StripeSpreadTracker& spreads, RedundancyTracker& tracker)
+      : context_(context), placement_(placement), spreads_(spreads), tracker_(tracker) {}
 
   // Continues the scan for a bounded number of chunks, or until `max_move_count` moves are pending.
   Task<> RequestMoves(size_t max_move_count);
@@ -23,6 +25,7 @@ class ZoneSpreader {
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;
+  const StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   std::optional<ChunkSlot> next_slot_;
 };

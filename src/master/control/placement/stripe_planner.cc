@@ -1,4 +1,4 @@
-#include "master/encoding/stripe_planner.h"
+#include "master/control/placement/stripe_planner.h"
 
 #include <algorithm>
 #include <utility>
@@ -23,12 +23,12 @@ std::optional<StripePlan> StripePlanner::AddPlan(const StripePlan& plan) {
     group->min_length = std::min(group->min_length, member.length);
     group->max_length = std::max(group->max_length, member.length);
     group->servers.insert(member.servers.begin(), member.servers.end());
-    group->server_sets.insert(member.servers);
+    ++group->member_counts[member.servers];
   }
   group->plan.replaced_count += plan.replaced_count;
   group->plan.is_required |= plan.is_required;
 
-  if (group->plan.members.size() < options_.data_position_count) {
+  if (group->plan.members.size() < shape_.max_data_count) {
     if (groups_.size() <= kMaxGroupCount) return std::nullopt;
     group = std::ranges::max_element(groups_, {},
                                      [](const Group& other) { return other.plan.members.size(); });
@@ -48,24 +48,22 @@ std::vector<StripePlan> StripePlanner::TakeRemainingPlans() {
 }
 
 bool StripePlanner::CanJoinGroup(const StripePlan& plan, const Group& group) const {
-  if (group.plan.members.size() + plan.members.size() > options_.data_position_count) return false;
-  const auto is_used = [&](ServerIndex server) { return group.servers.contains(server); };
+  if (group.plan.members.size() + plan.members.size() > shape_.max_data_count) return false;
   return std::ranges::all_of(plan.members, [&](const StripePlan::Member& member) {
     return member.length <= kMaxLengthRatio * group.min_length &&
            group.max_length <= kMaxLengthRatio * member.length &&
-           !group.server_sets.contains(member.servers) &&
-           !(options_.requires_distinct_servers && std::ranges::any_of(member.servers, is_used));
+           KeepsSpread(member.servers, group);
   });
 }
 
-bool CanPlaceParity(const StripePlanner::Options& options,
-                    const std::vector<ServerSet>& member_servers, const ServerSet& servers) {
-  if (!options.requires_distinct_servers) {
-    return std::cmp_less(std::ranges::count(member_servers, servers), options.parity_count);
+bool StripePlanner::KeepsSpread(const ServerSet& servers, const Group& group) const {
+  if (shape_.spread == StripeSpread::kDistinctServers) {
+    return std::ranges::none_of(servers,
+                                [&](ServerIndex server) { return group.servers.contains(server); });
   }
-  return std::ranges::all_of(member_servers, [&](const ServerSet& others) {
-    return std::ranges::find_first_of(servers, others) == servers.end();
-  });
+  const auto entry = group.member_counts.find(servers);
+  return entry == group.member_counts.end() ||
+         RateSharedServerSet(entry->second + 1) >= shape_.spread;
 }
 
 }  // namespace rackfs
