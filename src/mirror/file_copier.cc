@@ -90,6 +90,7 @@ absl::Status FileCopier::DiscardPartialCopies() const {
                      client_.ListStagingFiles({.prefix = GetStagingKeyPrefix()}).Get());
     if (page.entries.empty()) return absl::OkStatus();
     std::vector<uint64_t> file_ids;
+    file_ids.reserve(page.entries.size());
     for (const FileInfo& file : page.entries) file_ids.push_back(file.file_id);
     RETURN_IF_ERROR(client_.DiscardStagingFiles(std::move(file_ids)).Get());
   }

@@ -114,7 +114,8 @@ class Planner {
   void InferDirectoryRename(const std::string& path, const Entry& entry) {
     if (!entry.is_directory || !entry.is_listed || !IsAbsent(destination_.FindEntry(path))) return;
     for (std::string parent = path; !parent.empty();) {
-      if (IsFile(destination_.FindEntry(parent = GetParentPath(parent)))) return;
+      parent = GetParentPath(parent);
+      if (IsFile(destination_.FindEntry(parent))) return;
     }
     absl::flat_hash_map<std::string, uint64_t> file_counts;
     for (auto child = source_.GetEntries().upper_bound(path);

@@ -48,7 +48,8 @@ absl::Status TreeRoot::SetHold(uint64_t held_version) const {
 
 absl::Status TrackedTree::StartTracking(TreeRoot& root) {
   if (const absl::Status status = root.SetHold(0); !status.ok()) {
-    return AddContext(status, "cannot track the changes of " + root.path);
+    const char* hint = absl::IsUnimplemented(status) ? ", which needs feature level 4" : "";
+    return AddContext(status, "cannot track the changes of " + root.path + hint);
   }
   ASSIGN_OR_RETURN(const proto::TreeChanges page, QueryChanges(root, UINT64_MAX));
   root.history_id = page.history_id();

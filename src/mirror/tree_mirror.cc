@@ -28,10 +28,15 @@ absl::Status CheckMirrorRoot(const std::string& path, const FileInfo& directory)
   return absl::InvalidArgumentError("/ cannot be mirrored; mirror the directory of each team");
 }
 
-// Returns true if `ancestor` is `root` or above it.
-absl::StatusOr<bool> IsAncestor(const TreeRoot& ancestor, const TreeRoot& root) {
+// Fails if `ancestor` is `root` or above it.
+absl::Status CheckNotAncestor(const TreeRoot& ancestor, const TreeRoot& root) {
+  if (ancestor.history_id != root.history_id) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ListPage path, root.client.ListPathEntries(root.directory.file_id).Get());
-  return std::ranges::count(path.entries, ancestor.directory.file_id, &FileInfo::file_id) > 0;
+  if (std::ranges::count(path.entries, ancestor.directory.file_id, &FileInfo::file_id) == 0) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s and %s are in one cluster, and one contains the other", ancestor.path, root.path));
 }
 
 uint32_t ComputeExclusionCrc32c(std::vector<std::string> patterns) {
@@ -110,6 +115,7 @@ class MirrorPass {
         client.GetFileInfo(destination_.path, {.requires_write_access = !options_.is_dry_run})
             .Get();
     if (absl::IsNotFound(directory.status())) {
+      RETURN_IF_ERROR(CheckDestinationParent());
       if (options_.is_dry_run) return absl::OkStatus();
       const CreateDirectoryOptions options = {
           .create_parents = true, .attributes = SelectMirroredAttributes(source_.directory)};
@@ -118,13 +124,22 @@ class MirrorPass {
     ASSIGN_OR_RETURN(destination_.directory, std::move(directory));
     RETURN_IF_ERROR(CheckMirrorRoot(destination_.path, destination_.directory));
     RETURN_IF_ERROR(TrackedTree::StartTracking(destination_));
-    if (source_.history_id != destination_.history_id) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const bool is_inside_source, IsAncestor(source_, destination_));
-    ASSIGN_OR_RETURN(const bool contains_source, IsAncestor(destination_, source_));
-    if (!is_inside_source && !contains_source) return absl::OkStatus();
-    return absl::InvalidArgumentError(
-        absl::StrFormat("%s and the source %s are in one cluster, and one contains the other",
-                        destination_.path, source_.path));
+    RETURN_IF_ERROR(CheckNotAncestor(source_, destination_));
+    return CheckNotAncestor(destination_, source_);
+  }
+
+  // Checks the deepest existing ancestor of an absent destination.
+  absl::Status CheckDestinationParent() const {
+    for (std::string path = GetParentPath(destination_.path);
+         path.find_first_not_of('/') != std::string::npos; path = GetParentPath(path)) {
+      const absl::StatusOr<FileInfo> directory = destination_.client.GetFileInfo(path).Get();
+      if (absl::IsNotFound(directory.status())) continue;
+      RETURN_IF_ERROR(directory.status());
+      TreeRoot parent = {destination_.client, destination_.path, *directory};
+      RETURN_IF_ERROR(TrackedTree::StartTracking(parent));
+      return CheckNotAncestor(source_, parent);
+    }
+    return absl::OkStatus();
   }
 
   // Returns the state of this pass, with the stored versions if they apply to it.

@@ -53,6 +53,7 @@ Json ConvertResultToJson(const MirrorResult& result) {
 
 std::string FormatResult(const MirrorResult& result) {
   std::vector<std::string> counts;
+  counts.reserve(result.change_counts.size());
   for (const auto& [action, count] : result.change_counts) {
     counts.push_back(absl::StrCat(GetActionName(action), " ", count));
   }

@@ -45,6 +45,7 @@ class TreeTrackingTest : public StateFixture {
       has_more = page.has_more();
     }
     std::vector<std::string> result;
+    result.reserve(lines.size());
     for (const auto& [is_below_root, line] : lines) result.push_back(line);
     return result;
   }

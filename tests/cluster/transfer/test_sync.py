@@ -14,6 +14,7 @@ from cluster_removal import remove_cluster
 from local_cluster import KIB, MIB, CommandLine, LocalCluster, generate_bytes, wait_until
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
 from monitoring import ALERT_RULES, get_metrics
+from mounts import run_mount
 from s3_gateway import Gateway
 from test_transfer_fidelity import append_crc32c
 from test_tree_updates import write_tree
@@ -262,6 +263,49 @@ def test_killed_run_shows_no_partial_file_and_is_resumed(mirror):
     assert get_staged_bytes() == 0
 
 
+def test_concurrent_runs_end_with_equal_trees(mirror):
+    for number in range(5):
+        mirror.write_source_files({f"{index}/{number % 2}": generate_bytes(200 * KIB, number)
+                                   for index in range(5)})
+        mirror.change_source("append", "-", "./log", stdin=b"line")
+        mirror.change_source("mv", "./0", f"./moved{number}")
+        with ThreadPoolExecutor() as executor:
+            results = list(executor.map(
+                lambda _: mirror.source.try_command(*mirror.arguments, "--delete"), range(3)))
+        assert not [result for result in results if b"someone else" in result.stderr]
+        mirror.run_sync("--delete")
+        mirror.check_equal_trees()
+
+
+@pytest.mark.root
+def test_open_file_on_a_mount_of_the_destination_sees_an_append(mirror, tmp_path):
+    mirror.write_source_files({"log": b"head"})
+    mirror.run_sync()
+    with (run_mount(mirror.destination, tmp_path / "mount", "--path", mirror.destination_path)
+          as mount, open(mount / "log", "rb", buffering=0) as file):
+        assert file.read() == b"head"
+        mirror.change_source("append", "-", "./log", stdin=b"tail")
+        mirror.run_sync()
+        assert file.read() == b"tail"
+
+
+def test_failed_file_is_named_and_postpones_only_the_deletions(mirror, tmp_path):
+    name = f"team-{mirror.source_path[1:9]}"
+    mirror.destination.run_command("team", "add", name, "--client-config", tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=1MiB")
+    mirror = Mirror(mirror.source, mirror.source_path, mirror.destination, f"/{name}")
+    mirror.write_source_files({"deleted": b"1"})
+    mirror.run_sync("--delete")
+    mirror.change_source("rm", "./deleted")
+    mirror.write_source_files({"large": bytes(2 * MIB), "small": b"1"})
+
+    assert re.search(f"/{name}/large: .*quota", mirror.get_error("--delete"))
+    assert mirror.destination.list_names(f"/{name}") == ["deleted", "small"]
+    mirror.destination.run_command("team", "quota", name, "--bytes=1GiB")
+    mirror.run_sync("--delete")
+    mirror.check_equal_trees()
+
+
 def test_read_only_key_mirrors_the_directory_of_a_team(shared_cluster, second_site, add_team,
                                                        tmp_path):
     name, team = add_team()
@@ -287,6 +331,7 @@ def test_invalid_arguments_change_nothing(mirror):
             ((source, f"{path}/inner/file", mirror.destination, path), "not a directory"),
             ((source, f"{path}/absent", mirror.destination, path), "no such file"),
             ((source, path, source, path), "one contains the other"),
+            ((source, path, source, f"{path}/new/inner"), "one contains the other"),
             ((source, f"{path}/inner", source, path), "one contains the other")):
         assert message in source.try_command(*Mirror(*arguments).arguments,
                                              "--delete").stderr.decode()
@@ -294,7 +339,7 @@ def test_invalid_arguments_change_nothing(mirror):
                     ["--metrics-listen=127.0.0.1:0"], ["--bwlimit=0B/s"]):
         assert source.try_command(*mirror.arguments, *options).returncode in (1, 2)
     assert mirror.destination.try_command("stat", path).returncode == 1
-    assert source.read_file(f"{path}/inner/file") == b"1"
+    assert mirror.describe_source().keys() == {"", "/inner", "/inner/file"}
 
 
 def test_service_follows_changes_and_reports_its_lag(mirror):

@@ -110,7 +110,9 @@ def test_trees_end_equal(cluster, second_cluster, seed, has_faults):
         for path, (*_, content) in describe_tree(mirror.destination, "/tree").items():
             assert content is None or content in writer.contents, f"{path} is partial"
         writer.change_tree(15)
-        mirror.run_sync("--delete")
+        expected_change_count = len(mirror.list_changes("--delete"))
+        # A run that has to correct its plan counts further changes.
+        assert sum(mirror.run_sync("--delete")["changes"].values()) == expected_change_count
         mirror.check_equal_trees()
         assert mirror.run_sync("--delete")["changes"] == {}
         if generator.random() < 0.3:
