@@ -7,6 +7,7 @@ from pathlib import Path
 
 from hardware import EmulatedDisks
 from local_cluster import CommandLine
+from operations import Report
 from shaped_cluster import ShapedCluster
 from shaped_network import ShapedNetwork
 from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
@@ -88,6 +89,11 @@ class RackfsSystem(StorageSystem):
 
     def is_scrub_overdue(self) -> bool:
         return b"scrub is overdue" in self.cluster.try_command("status").stdout
+
+    def describe_parity(self) -> Report:
+        parity = self.cluster.get_report("status").get("parity", {})
+        counts = [parity.get("stripes", 0), parity.get("pending_stripes", 0)]
+        return {"committed_pending_stripe_counts": counts} if any(counts) else {}
 
     def audit_repair(self, lost_rack: str) -> int:
         """Uses the names of the replica files, which a repair sets after its CRC check and sync."""

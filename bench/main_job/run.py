@@ -309,7 +309,8 @@ def run_trial(name: str, seed: int, arguments: argparse.Namespace) -> list[Repor
     with run_system(name, arguments) as system:
         for report in Trial(system, arguments).run_phases():
             violations = list_violations(report, system.is_scrub_overdue())
-            reports.append({"system": name, **report, "violations": violations})
+            reports.append({"system": name, **report, **system.describe_parity(),
+                            "violations": violations})
             print(json.dumps(reports[-1]), flush=True)
     return reports
 

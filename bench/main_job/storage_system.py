@@ -6,6 +6,7 @@ from pathlib import Path
 
 from hardware import EmulatedDisks
 from local_cluster import REPOSITORY
+from operations import Report
 from shaped_network import CLIENTS, ShapedNetwork
 from topology import Host
 
@@ -63,6 +64,10 @@ class StorageSystem(abc.ABC):
     def is_scrub_overdue(self) -> bool:
         """Returns False for a system that does not scrub in this benchmark."""
         return False
+
+    def describe_parity(self) -> Report:
+        """Returns the progress of the encoding, or nothing for a system that adds no parity."""
+        return {}
 
     @abc.abstractmethod
     def audit_repair(self, lost_rack: str) -> int:

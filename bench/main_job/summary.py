@@ -37,6 +37,8 @@ def format_summary_line(report: Report) -> str:
                    f"cpu={report['machine_cpu_seconds_per_gib']}s/GiB"]
     if "peak_memory_mib" in report:
         fields.append(f"rss={report['peak_memory_mib']}MiB")
+    if "committed_pending_stripe_counts" in report:
+        fields.append("stripes={}+{}".format(*report["committed_pending_stripe_counts"]))
     if "scrub deadline" in report["violations"]:
         fields.append("SCRUB-OVERDUE")
     return " ".join(fields)
