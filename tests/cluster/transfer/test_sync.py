@@ -246,6 +246,36 @@ def test_destination_has_one_instant_of_files_that_are_rewritten_in_place(mirror
                 if upload["path"].startswith("held/")]
 
 
+@pytest.mark.root
+def test_destination_has_one_instant_of_a_tree_whose_entries_keep_moving(mirror, mount, tmp_path):
+    tree = write_tree(tmp_path / "tree", {f"{index % 3}/{index}": b"" for index in range(3600)})
+    mirror.change_source("put", "-r", f"{tree}/.", "./")
+    mirror.write_source_files({"0/file0": b"1", "0/directory0/inner": b"2"})
+    stop_event = threading.Event()
+
+    def move_entry(name):
+        number = 0
+        while not stop_event.is_set():
+            os.rename(mount / f"{number % 3}/{name}{number}",
+                      mount / f"{(number + 1) % 3}/{name}{number + 1}")
+            number += 1
+
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(move_entry, name) for name in ("file", "directory")]
+        try:
+            for number in range(12):
+                # Other options make every second run list the whole tree.
+                mirror.run_sync("--delete", f"--exclude=none{number // 2}")
+                paths = mirror.destination.run_command("ls", "-r", mirror.destination_path).split()
+                assert len(paths) == 3606
+                assert [sum(word in path for path in paths)
+                        for word in (b"file", b"directory")] == [1, 2]
+        finally:
+            stop_event.set()
+        for writer in writers:
+            writer.result()
+
+
 def test_killed_run_shows_no_partial_file_and_is_resumed(mirror):
     mirror.write_source_files({"large": generate_bytes(200 * MIB)})
 
