@@ -1,8 +1,11 @@
 #include "common/copy_on_write.h"
 
+#include <deque>
 #include <optional>
+#include <random>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include <gtest/gtest.h>
 
@@ -42,6 +45,35 @@ TEST(CopyOnWriteArrayTest, ChangesInPlaceOnceTheCaptureIsDestroyed) {
   std::ignore = array.CaptureElements();
 
   EXPECT_EQ(&array.GetMutable(0), address);
+}
+
+TEST(CopyOnWriteArrayTest, RandomChangesOfSeveralTablesLeaveEveryCaptureUnchanged) {
+  std::mt19937 random(1);
+  Array array;
+  std::vector<std::string> expected;
+  std::deque<std::pair<Array::Capture, std::vector<std::string>>> captures;
+  for (int round = 0; round < 100; ++round) {
+    Array::Fragment fragment(array.GetSize());
+    for (size_t count = random() % 100; count > 0; --count) {
+      fragment.AddElement() = expected.emplace_back(std::to_string(random()));
+    }
+    array.AppendFragment(std::move(fragment));
+    AppendElement(array, expected.emplace_back("added"));
+    for (size_t count = random() % 50; count > 0; --count) {
+      const size_t index = random() % expected.size();
+      array.GetMutable(index) = expected[index] = std::to_string(random());
+    }
+    if (random() % 2 == 0) captures.emplace_back(array.CaptureElements(), expected);
+    if (random() % 2 == 0 && !captures.empty()) captures.pop_front();
+
+    for (size_t index = 0; index < expected.size(); ++index)
+      ASSERT_EQ(array[index], expected[index]);
+    for (const auto& [capture, values] : captures) {
+      ASSERT_EQ(capture.size, values.size());
+      for (size_t index = 0; index < values.size(); ++index)
+        ASSERT_EQ(capture[index], values[index]);
+    }
+  }
 }
 
 TEST(CopyOnWriteArrayTest, AnotherThreadReadsAndDestroysACaptureDuringChanges) {

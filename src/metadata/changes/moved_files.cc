@@ -38,10 +38,10 @@ std::string GetFilePath(const InodeTable& inodes, InodeSlot slot) {
   PathComponents components;
   for (; slot != kRootSlot && inodes[slot].state == InodeState::kLinked;
        slot = inodes[slot].parent) {
-    components.push_back(inodes[slot].name);
+    components.push_back(inodes[slot].GetName());
   }
   std::ranges::reverse(components);
-  const std::string top_path = slot == kRootSlot ? "" : inodes[slot].detachment->path;
+  const std::string top_path = slot == kRootSlot ? "" : inodes[slot].GetDetachment()->path;
   return components.empty() ? top_path : top_path + JoinPath(components);
 }
 
@@ -64,7 +64,7 @@ bool MayHaveHiddenUploads(const Tables& tables, TeamId caller, const PathCompone
       continue;
     for (auto upload = uploads.lower_bound({team_id, 0});
          upload != uploads.end() && upload->first == team_id; ++upload) {
-      const Detachment& staging = *tables.inodes[upload->second].detachment;
+      const Detachment& staging = *tables.inodes[upload->second].GetDetachment();
       if (staging.team_id == team_id && staging.creator_team_id != caller) return true;
       if (++visited_count > kMaxVisitedInodeCount) return true;
     }

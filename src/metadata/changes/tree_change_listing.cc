@@ -63,7 +63,7 @@ class PageBuilder {
     PathComponents components;
     for (; slot != root_; slot = inodes_[slot].parent, ++visited_count_) {
       if (slot == kRootSlot || inodes_[slot].state != InodeState::kLinked) return std::nullopt;
-      components.push_back(inodes_[slot].name);
+      components.push_back(inodes_[slot].GetName());
     }
     std::ranges::reverse(components);
     return components.empty() ? "" : JoinPath(components).substr(1);
@@ -95,7 +95,7 @@ class PageBuilder {
       // The receiver has dropped what the page has listed below `path` so far.
       listed_slots_.erase(child);
       replaced_slots_.erase(child);
-      AddEntry(AppendName(path, inodes_[child].name), child, /*is_replaced=*/true);
+      AddEntry(AppendName(path, inodes_[child].GetName()), child, /*is_replaced=*/true);
       return true;
     });
   }

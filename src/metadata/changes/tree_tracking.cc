@@ -37,10 +37,10 @@ void CopyForHold(Tables& tables, FileTree& tree, InodeSlot slot, FileId director
       !HasRoomForCopy(tables, holder, session_id, file.extents.GetSize())) {
     return;
   }
-  const uint64_t rewrite_version = file.rewrite_version;
+  const uint64_t rewrite_version = tables.inodes[slot].GetRewriteVersion();
   // The version of the copy tells when its content was replaced.
   const InodeSlot copy = tree.CreateFile(tables.extents.CopyList(file.extents));
-  tables.inodes.GetMutable(copy).GetFile().rewrite_version = rewrite_version;
+  tables.inodes.GetMutable(copy).SetField(&RareInodeFields::rewrite_version, rewrite_version);
   tree.StageFile(copy, /*key=*/"",
                  {.team_id = holder,
                   .path = GetHeldCopyPath(directory_id, tables.inodes.GetFileId(slot)),
@@ -56,10 +56,11 @@ void DiscardUnheldCopies(Tables& tables, FileTree& tree, SessionId session_id,
   const std::string prefix = GetHeldCopyPrefix(hold.directory_id());
   const std::vector<InodeSlot> slots(staging.at(session_id).begin(), staging.at(session_id).end());
   for (const InodeSlot slot : slots) {
-    const FileContent& copy = tables.inodes[slot].GetFile();
-    const bool is_held = hold.held_version() != 0 && copy.rewrite_version <= hold.held_version() &&
-                         copy.version > hold.held_version();
-    if (!is_held && tables.inodes[slot].detachment->path.starts_with(prefix)) {
+    const Inode& copy = tables.inodes[slot];
+    const bool is_held = hold.held_version() != 0 &&
+                         copy.GetRewriteVersion() <= hold.held_version() &&
+                         copy.GetFile().version > hold.held_version();
+    if (!is_held && copy.GetDetachment()->path.starts_with(prefix)) {
       tree.ReleaseInode(slot);
     }
   }
@@ -92,7 +93,7 @@ void RecordTreeChange(Tables& tables, InodeSlot slot, ChangeHistory::Kind kind) 
   ChangeHistory::Change change = {kind, tables.inodes.GetFileId(slot)};
   if (kind == ChangeHistory::Kind::kUnlinked) {
     change.file_id = tables.inodes.GetFileId(tables.inodes[slot].parent);
-    change.name = std::make_unique<std::string>(tables.inodes[slot].name);
+    change.name = std::make_unique<std::string>(tables.inodes[slot].GetName());
   }
   history.AddChange(location.team_id, tables.IssueSequence(), std::move(change));
 }
@@ -105,7 +106,7 @@ void CopyHeldFile(Tables& tables, FileTree& tree, InodeSlot slot) {
     const FileId directory_id = tables.inodes.GetFileId(directory);
     for (auto hold = holds.lower_bound({directory_id, 0});
          hold != holds.end() && hold->first.first == directory_id; ++hold) {
-      if (tables.inodes[slot].GetFile().rewrite_version <= hold->second) {
+      if (tables.inodes[slot].GetRewriteVersion() <= hold->second) {
         CopyForHold(tables, tree, slot, directory_id, hold->first.second);
       }
     }

@@ -32,7 +32,7 @@ Usage MakeFileUsage(uint64_t size) {
 
 StagingCharge GetGrowthCharge(const Inode& file, uint64_t new_size) {
   return GetStagingCharge(
-      file.detachment ? file.detachment->staging_role : StagingRole::kFile,
+      file.GetDetachment() ? file.GetDetachment()->staging_role : StagingRole::kFile,
       {.byte_count = static_cast<int64_t>(new_size) - file.GetUsage().byte_count});
 }
 
@@ -75,7 +75,7 @@ absl::Status CheckResolvedPath(const Tables& tables, const ResolvedFile& file,
   InodeSlot slot = file.slot;
   for (; slot != kRootSlot && tables.inodes.GetFileId(slot) != path.directory_id();
        slot = tables.inodes[slot].parent) {
-    components.push_back(tables.inodes[slot].name);
+    components.push_back(tables.inodes[slot].GetName());
   }
   std::ranges::reverse(components);
   const bool has_directory =
@@ -88,7 +88,7 @@ absl::StatusOr<InodeSlot> ResolvePreparedFile(const Tables& tables, TeamId calle
                                               SessionId session_id, FileId file_id) {
   const absl::StatusOr<ResolvedFile> file = ResolveStagingFile(tables, caller, file_id);
   // Another session could apply a step a second time.
-  if (file.ok() && tables.inodes[file->slot].detachment->session_id == session_id)
+  if (file.ok() && tables.inodes[file->slot].GetDetachment()->session_id == session_id)
     return file->slot;
   // NotFound would tell the application that a source is missing.
   if (!file.ok() && !absl::IsNotFound(file.status())) return file.status();
@@ -245,8 +245,9 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
   if (request.size() > size) RETURN_IF_ERROR(CheckGrowth(file, request.size(), 1));
   EncodedAttributes attributes;
   if (!request.set_attributes().empty()) {
-    ASSIGN_OR_RETURN(attributes, EncodeAttributes(request.set_attributes(),
-                                                  tables_.inodes[file.slot].attributes));
+    ASSIGN_OR_RETURN(attributes,
+                     EncodeAttributes(request.set_attributes(),
+                                      tables_.inodes[file.slot].extras.GetAttributes()));
   }
 
   if (request.size() != size) {
@@ -254,7 +255,7 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
       tables_.extents.ResizeList(list, request.size());
     });
   }
-  if (attributes) tree_.SetAttributes(file.slot, std::move(attributes));
+  if (!attributes.empty()) tree_.SetAttributes(file.slot, attributes);
   if (request.has_modification_time_unix_ns()) {
     tree_.ModifyInode(file.slot).modification_time_unix_ns = request.modification_time_unix_ns();
   }
@@ -284,13 +285,14 @@ absl::Status Mutation::AppendStagingFile(const proto::AppendStagingFile& request
   RETURN_IF_ERROR(tables_.teams.CheckQuota(
       file.team_id, GetGrowthCharge(tables_.inodes[file.slot], plan.size).active - staged.active,
       -staged.trashed));
-  ASSIGN_OR_RETURN(EncodedAttributes attributes,
-                   EncodeAttributes(request.set_attributes(), tables_.inodes[file.slot].attributes,
-                                    request.removed_attribute_keys()));
+  ASSIGN_OR_RETURN(
+      EncodedAttributes attributes,
+      EncodeAttributes(request.set_attributes(), tables_.inodes[file.slot].extras.GetAttributes(),
+                       request.removed_attribute_keys()));
 
   ReplaceContent(file.slot, plan, /*is_rewrite=*/false);
   tree_.ReleaseInode(staging_file.slot);
-  tree_.SetAttributes(file.slot, std::move(attributes));
+  tree_.SetAttributes(file.slot, attributes);
   tree_.ModifyInode(file.slot).modification_time_unix_ns = request.modification_time_unix_ns();
   SetContentResult(file);
   return absl::OkStatus();
@@ -350,7 +352,7 @@ absl::Status Mutation::ExtendPreparedFile(const proto::Concatenate& request,
   std::erase_if(part_slots, [&](InodeSlot part_slot) {
     return part_slot == slot || !source_ids.contains(tables_.inodes.GetFileId(part_slot));
   });
-  const Detachment& staging = *tables_.inodes[slot].detachment;
+  const Detachment& staging = *tables_.inodes[slot].GetDetachment();
   if (staging.staging_role != StagingRole::kDuplicatePart) {
     return absl::InvalidArgumentError("prepared_file_id is not the result of a step");
   }
@@ -405,7 +407,9 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(const proto::Conca
     if (step.is_final()) {
       // Without a rewrite, a range changes only by growing.
       source_bytes += length;
-      if (content.rewrite_version <= step.start_version() && source_bytes <= plan.size) continue;
+      if (tables_.inodes[file.slot].GetRewriteVersion() <= step.start_version() &&
+          source_bytes <= plan.size)
+        continue;
       return MakeFileChangedError(absl::StrFormat(
           "a source has changed between the steps of the concatenation: start_version=%d",
           step.start_version()));
@@ -442,23 +446,23 @@ absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
   const bool only_extends_lock = request.set_attributes().empty() &&
                                  request.removed_attribute_keys().empty() &&
                                  !request.has_modification_time_unix_ns() &&
-                                 request.retain_until_unix_ms() >= inode.retain_until_unix_ms;
+                                 request.retain_until_unix_ms() >= inode.GetRetainUntilUnixMs();
   if (!inode.IsDirectory() && IsLocked(file.slot) && !only_extends_lock) {
     return MakeLockedError(file.slot, DescribeFile(request.file()));
   }
   ASSIGN_OR_RETURN(EncodedAttributes attributes,
-                   EncodeAttributes(request.set_attributes(), inode.attributes,
+                   EncodeAttributes(request.set_attributes(), inode.extras.GetAttributes(),
                                     request.removed_attribute_keys()));
   if (inode.IsDirectory() && file.state == InodeState::kLinked) {
     RETURN_IF_ERROR(AdmitDirectoryUpdate(file.slot, request));
   }
 
-  tree_.SetAttributes(file.slot, std::move(attributes));
+  tree_.SetAttributes(file.slot, attributes);
   Inode& modified = tree_.ModifyInode(file.slot);
   if (request.has_modification_time_unix_ns()) {
     modified.modification_time_unix_ns = request.modification_time_unix_ns();
   }
-  if (request.retain_until_unix_ms() > modified.retain_until_unix_ms) {
+  if (request.retain_until_unix_ms() > modified.GetRetainUntilUnixMs()) {
     tree_.ExtendRetention(file.slot, request.retain_until_unix_ms());
   }
   if (file.state == InodeState::kStaged) tree_.TouchStagingFile(file.slot);

@@ -65,13 +65,13 @@ bool ClearDirectory(Tables& tables, InodeSlot directory, int64_t& budget) {
     budget -= tables.inodes[entry].GetProcessingCost();
     return true;
   });
-  const TeamId team_id = tables.inodes[directory].releasing_team_id;
+  const TeamId team_id = tables.inodes[directory].GetReleasingTeamId();
   for (const InodeSlot entry : entries) {
     tables.inodes.GetMutable(directory).GetDirectory().usage.memory_bytes -=
         tables.inodes[entry].GetUsage().memory_bytes;
     if (tables.inodes[entry].IsDirectory()) {
       tables.inodes.DetachInode(entry);
-      tables.inodes.GetMutable(entry).releasing_team_id = team_id;
+      tables.inodes.GetMutable(entry).SetField(&RareInodeFields::releasing_team_id, team_id);
       tables.inodes.AttachInode(entry, InodeState::kReleased);
     } else {
       FreeInode(tables, entry, team_id);
@@ -88,7 +88,7 @@ void FreeReleasedInodes(Tables& tables, int64_t budget) {
     if (!tables.inodes[slot].IsDirectory() ||
         (!tables.copier.IsCopyPending(slot) && ClearDirectory(tables, slot, budget))) {
       budget -= tables.inodes[slot].GetProcessingCost();
-      FreeInode(tables, slot, tables.inodes[slot].releasing_team_id);
+      FreeInode(tables, slot, tables.inodes[slot].GetReleasingTeamId());
     } else {
       --budget;
     }

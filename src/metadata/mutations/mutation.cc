@@ -113,17 +113,17 @@ absl::StatusOr<ResolvedFile> Mutation::ResolveUnlockedFile(
 }
 
 bool Mutation::IsLocked(InodeSlot slot) const {
-  return tables_.inodes[slot].retain_until_unix_ms > tree_.GetTimeUnixMs();
+  return tables_.inodes[slot].GetRetainUntilUnixMs() > tree_.GetTimeUnixMs();
 }
 
 absl::Status Mutation::MakeLockedError(InodeSlot slot, std::string_view path) const {
   const Inode& inode = tables_.inodes[slot];
-  return WithReason(
-      absl::PermissionDeniedError(absl::StrFormat(
-          "%s %s a retention lock until %s", path,
-          inode.IsDirectory() ? "contains a file with" : "has",
-          absl::FormatTime(absl::FromUnixMillis(inode.retain_until_unix_ms), absl::UTCTimeZone()))),
-      ErrorReason::kRetentionLocked);
+  return WithReason(absl::PermissionDeniedError(absl::StrFormat(
+                        "%s %s a retention lock until %s", path,
+                        inode.IsDirectory() ? "contains a file with" : "has",
+                        absl::FormatTime(absl::FromUnixMillis(inode.GetRetainUntilUnixMs()),
+                                         absl::UTCTimeZone()))),
+                    ErrorReason::kRetentionLocked);
 }
 
 absl::Status Mutation::CheckRemovable(const ResolvedPath& path) const {
@@ -242,7 +242,7 @@ void Mutation::LinkInode(InodeSlot slot, const Destination& destination) {
 void Mutation::PublishFile(InodeSlot slot, const Publication& publication) {
   tree_.SetAttributes(slot, publication.attributes);
   Inode& inode = tree_.ModifyInode(slot);
-  inode.GetFile().rewrite_version = 0;
+  inode.SetField(&RareInodeFields::rewrite_version, 0);
   inode.modification_time_unix_ns = publication.modification_time_unix_ns;
   LinkInode(slot, publication.destination);
 }

@@ -21,7 +21,7 @@ absl::StatusOr<EncodedAttributes> MergeAttributes(const EncodedAttributes& curre
                                                   const proto::CreateDirectory& request) {
   const std::string& prefix = request.replaced_attribute_prefix();
   proto::FileInfo directory;
-  if (current && !prefix.empty()) RACKFS_CHECK(directory.ParseFromString(*current));
+  if (!prefix.empty()) RACKFS_CHECK(directory.ParseFromString(current));
   google::protobuf::RepeatedPtrField<std::string> removed_keys;
   for (const proto::Attribute& attribute : directory.attributes()) {
     if (attribute.key().starts_with(prefix)) *removed_keys.Add() = attribute.key();
@@ -54,9 +54,9 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
   if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
     if (!request.attributes().empty()) {
       ASSIGN_OR_RETURN(EncodedAttributes merged_attributes,
-                       MergeAttributes(tables_.inodes[path.slot].attributes, request));
+                       MergeAttributes(tables_.inodes[path.slot].extras.GetAttributes(), request));
       RecordAttributeChange(path);
-      tree_.SetAttributes(path.slot, std::move(merged_attributes));
+      tree_.SetAttributes(path.slot, merged_attributes);
     }
     SetResultFile(path.slot);
     return absl::OkStatus();
@@ -67,9 +67,9 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
   RETURN_IF_ERROR(CheckQuota(destination, {.directory_count = 1}));
   ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
   const InodeSlot slot = tree_.CreateDirectory();
-  if (attributes) {
+  if (!attributes.empty()) {
     RecordAttributeChange(destination.path);
-    tree_.SetAttributes(slot, std::move(attributes));
+    tree_.SetAttributes(slot, attributes);
   }
   LinkInode(slot, destination);
   return absl::OkStatus();
@@ -118,7 +118,7 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   if (!is_directory && request.expected_kind() == proto::Remove::KIND_DIRECTORY) {
     return MakeNotDirectoryError(request.path());
   }
-  if (request.expects_no_attributes() && tables_.inodes[path.slot].attributes != nullptr) {
+  if (request.expects_no_attributes() && tables_.inodes[path.slot].extras.HasAttributes()) {
     return MakeFileChangedError(request.path() + " has attributes");
   }
   if (const FileId file_id = tables_.inodes.GetFileId(path.slot);
@@ -150,7 +150,7 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
   for (; path.components.size() > 2; path.components.pop_back(), --path.present_count) {
     const InodeSlot parent_slot = tables_.inodes[path.slot].parent;
     const Inode& parent = tables_.inodes[parent_slot];
-    if (parent.attributes != nullptr || IsLocked(parent_slot) ||
+    if (parent.extras.HasAttributes() || IsLocked(parent_slot) ||
         parent.GetDirectory().usage.GetEntryCount() !=
             tables_.inodes[path.slot].GetUsage().GetEntryCount()) {
       break;
@@ -201,7 +201,7 @@ void Mutation::RecordAttributeChange(const ResolvedPath& path) {
 absl::Status Mutation::Undelete(const proto::Undelete& request) {
   ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
   // A copy, because the resolved path points into it.
-  const Detachment entry = *tables_.inodes[slot].detachment;
+  const Detachment entry = *tables_.inodes[slot].GetDetachment();
   ASSIGN_OR_RETURN(
       ResolvedPath path,
       ResolveWritablePath(request.destination().empty() ? entry.path : request.destination()));
@@ -220,7 +220,7 @@ absl::StatusOr<InodeSlot> Mutation::FindTrashEntry(const proto::Undelete& reques
     // The id of a trash entry is the file id of its top inode.
     const std::optional<InodeSlot> slot = tables_.inodes.FindInode(request.trash_id());
     if (slot && tables_.inodes[*slot].state == InodeState::kTrashed &&
-        tables_.teams.HasAccess(caller_, tables_.inodes[*slot].detachment->team_id,
+        tables_.teams.HasAccess(caller_, tables_.inodes[*slot].GetDetachment()->team_id,
                                 proto::ACCESS_LEVEL_WRITE)) {
       return *slot;
     }

@@ -38,7 +38,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   if (const auto entry = indexes.keyed_staging.find({caller_, request.key()});
       entry != indexes.keyed_staging.end()) {
     // The writer of a finished part still needs its id, to pass the quota check or to discard it.
-    if (request.is_part() && tables_.inodes[entry->second].attributes != nullptr) {
+    if (request.is_part() && tables_.inodes[entry->second].extras.HasAttributes()) {
       SetResultFile(entry->second);
       return absl::OkStatus();
     }
@@ -61,7 +61,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
     tree_.SetStagingRole(replaced_slot, StagingRole::kDuplicatePart);
   }
   const InodeSlot slot = tree_.CreateFile();
-  tree_.SetAttributes(slot, std::move(attributes));
+  tree_.SetAttributes(slot, attributes);
   tree_.StageFile(slot, request.key(),
                   {.team_id = team_id,
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
@@ -96,7 +96,7 @@ absl::Status Mutation::StageConcatenation(const proto::Concatenate& request,
     ASSIGN_OR_RETURN(const ResolvedFile file,
                      ResolveStagingFile(tables_, caller_, request.staging_file_id()));
     staging.team_id = file.team_id;
-    staging.path = tables_.inodes[file.slot].detachment->path;
+    staging.path = tables_.inodes[file.slot].GetDetachment()->path;
   }
   RETURN_IF_ERROR(CheckSessionStagingCount());
   const StagingCharge charge =
@@ -130,9 +130,10 @@ absl::Status Mutation::PublishStagingFile(const proto::PublishStagingFile& reque
       CheckQuota(publication.destination, inode.GetUsage() - charge.active, charge.trashed));
   // Writers in other sessions may still hold the id of a file with a key.
   // Readers rely on `rewrite_version`, which the publication resets.
-  const bool needs_new_id = inode.name.empty() ? inode.GetFile().rewrite_version != 0 &&
-                                                     tables_.cluster.HasFeatureLevel(kFeatureLevel3)
-                                               : tables_.cluster.HasFeatureLevel(kFeatureLevel2);
+  const bool needs_new_id =
+      inode.GetName().empty()
+          ? inode.GetRewriteVersion() != 0 && tables_.cluster.HasFeatureLevel(kFeatureLevel3)
+          : tables_.cluster.HasFeatureLevel(kFeatureLevel2);
   PublishFile(needs_new_id ? tree_.ReissueStagingFile(file.slot) : file.slot, publication);
   return absl::OkStatus();
 }
@@ -148,12 +149,12 @@ absl::Status Mutation::DiscardStagingFiles(const proto::DiscardStagingFiles& req
   }
   if (required_slot) {
     const Inode& inode = tables_.inodes[*required_slot];
-    const Detachment& staging = *inode.detachment;
+    const Detachment& staging = *inode.GetDetachment();
     const int64_t byte_count = inode.GetUsage().byte_count;
     const int64_t freed_bytes = SumStagingCharges(slots, staging.team_id).active.byte_count;
     // Without freed bytes or an empty part, a concurrent repetition has taken over the quota.
     const bool discards_part = std::ranges::any_of(slots, [&](InodeSlot slot) {
-      return tables_.inodes[slot].detachment->staging_role == StagingRole::kPart;
+      return tables_.inodes[slot].GetDetachment()->staging_role == StagingRole::kPart;
     });
     if (staging.staging_role == StagingRole::kDuplicatePart && staging.creator_team_id == caller_ &&
         (freed_bytes > 0 || discards_part || byte_count == 0)) {
@@ -177,7 +178,7 @@ absl::StatusOr<std::vector<InodeSlot>> Mutation::ResolveDiscardedFiles(
     const std::optional<InodeSlot> slot = FindStagingFile(tables_, file_id);
     if (!slot) continue;
     // The creator can discard the file even after its grant has been withdrawn.
-    if (tables_.inodes[*slot].detachment->creator_team_id != caller_) {
+    if (tables_.inodes[*slot].GetDetachment()->creator_team_id != caller_) {
       RETURN_IF_ERROR(ResolveStagingFile(tables_, caller_, file_id).status());
     }
     slots.push_back(*slot);
@@ -192,8 +193,9 @@ StagingCharge Mutation::SumStagingCharges(const std::vector<InodeSlot>& slots,
   StagingCharge total;
   for (const InodeSlot slot : slots) {
     const Inode& inode = tables_.inodes[slot];
-    if (inode.detachment->team_id != team_id) continue;
-    const StagingCharge charge = GetStagingCharge(inode.detachment->staging_role, inode.GetUsage());
+    if (inode.GetDetachment()->team_id != team_id) continue;
+    const StagingCharge charge =
+        GetStagingCharge(inode.GetDetachment()->staging_role, inode.GetUsage());
     total.active += charge.active;
     total.trashed += charge.trashed;
   }

@@ -11,7 +11,7 @@ constexpr size_t kShardCount = 1024;
 
 // A sort key without the concatenation.
 struct SortKey {
-  explicit SortKey(const Inode& inode) : text(inode.name), has_slash(inode.IsDirectory()) {}
+  explicit SortKey(const Inode& inode) : text(inode.GetName()), has_slash(inode.IsDirectory()) {}
   explicit SortKey(std::string_view key) : text(key) {}
 
   // Returns -1 beyond the end.
@@ -35,18 +35,18 @@ struct SortKey {
 }  // namespace
 
 std::string GetSortKey(const Inode& inode) {
-  return inode.IsDirectory() ? inode.name + "/" : inode.name;
+  return std::string(inode.GetName()) + (inode.IsDirectory() ? "/" : "");
 }
 
 bool DirectoryIndex::Equality::operator()(const HashEntry& entry, const HashKey& key) const {
   if (entry.hash != key.hash) return false;
   const Inode& inode = (*inodes)[entry.slot];
-  return inode.parent == key.parent && inode.name == key.name;
+  return inode.parent == key.parent && inode.GetName() == key.name;
 }
 
 bool DirectoryIndex::Equality::operator()(const HashEntry& left, const HashEntry& right) const {
   const Inode& inode = (*inodes)[right.slot];
-  return (*this)(left, HashKey{right.hash, inode.parent, inode.name});
+  return (*this)(left, HashKey{right.hash, inode.parent, inode.GetName()});
 }
 
 bool DirectoryIndex::Order::operator()(const OrderEntry& left, const OrderEntry& right) const {
@@ -105,7 +105,7 @@ void DirectoryIndex::AddEntry(InodeSlot slot) {
 
 void DirectoryIndex::RemoveEntry(InodeSlot slot) {
   const Inode& inode = inodes_[slot];
-  const auto [shard_index, key] = MakeHashKey(inode.parent, inode.name);
+  const auto [shard_index, key] = MakeHashKey(inode.parent, inode.GetName());
   shards_[shard_index].erase(key);
   ordered_entries_.erase(OrderEntry{inode.parent, slot});
 }
@@ -135,7 +135,7 @@ std::pair<size_t, DirectoryIndex::HashKey> DirectoryIndex::MakeHashKey(InodeSlot
 }
 
 bool DirectoryIndex::AddHashEntry(InodeSlot slot) {
-  const auto [shard_index, key] = MakeHashKey(inodes_[slot].parent, inodes_[slot].name);
+  const auto [shard_index, key] = MakeHashKey(inodes_[slot].parent, inodes_[slot].GetName());
   return shards_[shard_index].insert(HashEntry{key.hash, slot}).second;
 }
 

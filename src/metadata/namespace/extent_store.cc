@@ -40,7 +40,7 @@ void ExtentStore::VisitExtents(const ExtentList& list, uint64_t offset, uint64_t
   const uint64_t end = offset + std::min(length, list.GetSize() - offset);
   size_t index = FindSegment(list, offset);
   for (uint64_t position = GetStartOffset(list, index);; ++index) {
-    for (const Extent& extent : segments_[list.segments[index].slot].extents) {
+    for (const Extent& extent : segments_[list.segments[index].slot].extents.GetView()) {
       const uint64_t extent_end = position + extent.GetLength();
       if (extent_end > offset) {
         const uint64_t start = std::max(position, offset);
@@ -61,7 +61,7 @@ uint64_t ExtentStore::SkipExtents(const ExtentList& list, uint64_t offset, uint6
        ++index) {
     const SegmentReference& reference = list.segments[index];
     if (examined_slots.insert(reference.slot).second &&
-        !std::ranges::all_of(segments_[reference.slot].extents, predicate)) {
+        !std::ranges::all_of(segments_[reference.slot].extents.GetView(), predicate)) {
       break;
     }
     offset = std::min(reference.end_offset, end);
@@ -75,7 +75,7 @@ uint32_t ExtentStore::GetShareCount(const ExtentList& list, uint64_t offset) con
 
 bool ExtentStore::ContainsHole(const ExtentList& list) const {
   return std::ranges::any_of(list.segments.GetReferences(), [&](const SegmentReference& reference) {
-    return segments_[reference.slot].has_hole;
+    return segments_[reference.slot].extents.HasHole();
   });
 }
 
@@ -105,7 +105,7 @@ void ExtentStore::PlanRange(const ExtentList& source, uint64_t offset, uint64_t 
     const bool is_whole = piece_length == reference.end_offset - GetStartOffset(source, index);
     const bool is_at_boundary = position == offset || reference.end_offset >= end;
     if (is_whole &&
-        (!is_at_boundary || segments_[reference.slot].extents.size() > kSmallSegmentExtents)) {
+        (!is_at_boundary || segments_[reference.slot].extents.GetCount() > kSmallSegmentExtents)) {
       plan.pieces.emplace_back(ConcatenationPlan::SharedSegment{reference.slot, piece_length});
     } else {
       VisitExtents(source, position, piece_length, [&](uint64_t, const Extent& extent) {
@@ -148,7 +148,7 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
   while (budget > 0 && !unreferenced_slots_.empty()) {
     const SegmentSlot slot = unreferenced_slots_.extract(unreferenced_slots_.begin()).value();
     const Segment segment = std::exchange(segments_.GetMutable(slot), {});
-    for (const Extent& extent : segment.extents) {
+    for (const Extent& extent : segment.extents.GetView()) {
       if (extent.IsHole()) continue;
       cluster_.RemoveReference(extent.GetChunkId(), extent.GetLength());
       if (cluster_.GetChunks().FindChunk(extent.GetChunkId())->referenced_bytes == 0) {
@@ -156,29 +156,28 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
                   static_cast<int64_t>(cluster_.CountCollectedChunks(extent.GetChunkId()));
       }
     }
-    budget -= std::ssize(segment.extents);
-    ChargeOwner(segment.owner, -1, -std::ssize(segment.extents));
+    budget -= std::ssize(segment.extents.GetView());
+    ChargeOwner(segment.owner, -1, -std::ssize(segment.extents.GetView()));
     free_slots_.insert(slot);
   }
 }
 
-void ExtentStore::LoadSegment(std::vector<Extent> extents) {
+void ExtentStore::LoadSegment(std::span<const Extent> extents) {
   Segment& segment = segments_.GetMutable(segments_.AddElement());
-  segment.has_hole = std::ranges::any_of(extents, &Extent::IsHole);
   if (!extents.empty()) ChargeOwner(segment.owner, 1, std::ssize(extents));
-  segment.extents = std::move(extents);
+  segment.extents = ExtentArray(extents);
 }
 
 bool ExtentStore::LoadReference(ExtentList& list, SegmentSlot slot) {
-  if (slot >= segments_.GetSize() || segments_[slot].extents.empty()) return false;
-  AppendSegment(list, slot, GetTotalLength(segments_[slot].extents));
+  if (slot >= segments_.GetSize() || segments_[slot].extents.GetCount() == 0) return false;
+  AppendSegment(list, slot, GetTotalLength(segments_[slot].extents.GetView()));
   return list.GetSize() <= kMaxFileBytes;
 }
 
 void ExtentStore::FinishLoading() {
   for (SegmentSlot slot = 0; slot < segments_.GetSize(); ++slot) {
     if (segments_[slot].reference_count > 0) continue;
-    (segments_[slot].extents.empty() ? free_slots_ : unreferenced_slots_).insert(slot);
+    (segments_[slot].extents.GetCount() == 0 ? free_slots_ : unreferenced_slots_).insert(slot);
   }
 }
 
@@ -186,8 +185,8 @@ void ExtentStore::AssignOwner(const ExtentList& list, TeamId owner) {
   for (const SegmentReference& reference : list.segments.GetReferences()) {
     Segment& segment = segments_.GetMutable(reference.slot);
     if (segment.owner != kAdministratorTeamId) continue;
-    ChargeOwner(kAdministratorTeamId, -1, -std::ssize(segment.extents));
-    ChargeOwner(owner, 1, std::ssize(segment.extents));
+    ChargeOwner(kAdministratorTeamId, -1, -std::ssize(segment.extents.GetView()));
+    ChargeOwner(owner, 1, std::ssize(segment.extents.GetView()));
     segment.owner = owner;
   }
 }
@@ -196,8 +195,8 @@ void ExtentStore::AppendExtent(ExtentList& list, const Extent& extent) {
   if (list.GetSize() > 0) {
     SegmentReference& last = list.segments.GetMutableLast();
     if (const Segment& segment = segments_[last.slot];
-        segment.reference_count > 1 && segment.extents.size() <= kSmallSegmentExtents) {
-      const SegmentSlot copy = CreateSegment(std::vector(segment.extents));
+        segment.reference_count > 1 && segment.extents.GetCount() <= kSmallSegmentExtents) {
+      const SegmentSlot copy = CreateSegment(ExtentArray(segment.extents).GetView());
       RemoveSegmentReference(std::exchange(last.slot, copy));
     }
     if (segments_[last.slot].reference_count == 1 &&
@@ -215,7 +214,7 @@ void ExtentStore::AppendSegment(ExtentList& list, SegmentSlot slot, uint64_t len
   Segment& segment = segments_.GetMutable(slot);
   ++segment.reference_count;
   list.segments.AppendReference({list.GetSize() + length, slot});
-  list.extent_count += segment.extents.size();
+  list.extent_count += segment.extents.GetCount();
 }
 
 void ExtentStore::ReplaceRange(ExtentList& list, uint64_t offset, uint64_t length,
@@ -247,7 +246,7 @@ void ExtentStore::ReplaceRange(ExtentList& list, uint64_t offset, uint64_t lengt
   }
 
   for (size_t index = first_index; index < end_index; ++index) {
-    list.extent_count -= segments_[list.segments[index].slot].extents.size();
+    list.extent_count -= segments_[list.segments[index].slot].extents.GetCount();
     RemoveSegmentReference(list.segments[index].slot);
   }
   list.extent_count += merged.size();
@@ -257,10 +256,8 @@ void ExtentStore::ReplaceRange(ExtentList& list, uint64_t offset, uint64_t lengt
 SegmentSlot ExtentStore::CreateSegment(std::span<const Extent> extents) {
   const SegmentSlot slot = free_slots_.empty() ? static_cast<SegmentSlot>(segments_.AddElement())
                                                : free_slots_.extract(free_slots_.begin()).value();
-  segments_.GetMutable(slot) = {.extents = {extents.begin(), extents.end()},
-                                .reference_count = 1,
-                                .owner = owner_,
-                                .has_hole = std::ranges::any_of(extents, &Extent::IsHole)};
+  segments_.GetMutable(slot) = {
+      .extents = ExtentArray(extents), .reference_count = 1, .owner = owner_};
   for (const Extent& extent : extents) AddChunkReference(extent);
   ChargeOwner(owner_, 1, std::ssize(extents));
   return slot;
@@ -275,12 +272,9 @@ void ExtentStore::AddChunkReference(const Extent& extent) {
 }
 
 bool ExtentStore::TryExtendSegment(Segment& segment, const Extent& extent, uint32_t& extent_count) {
-  if (segment.extents.back().TryMerge(extent)) return true;
-  if (segment.extents.size() == kMaxSegmentExtents) return false;
-  // Doubling the capacity would leave about a quarter of the memory of all extents unused.
-  segment.extents.reserve(segment.extents.size() + 1);
-  segment.extents.push_back(extent);
-  segment.has_hole |= extent.IsHole();
+  if (segment.extents.TryMerge(extent)) return true;
+  if (segment.extents.GetCount() == kMaxSegmentExtents) return false;
+  segment.extents.AppendExtent(extent);
   ++extent_count;
   ChargeOwner(segment.owner, 0, 1);
   return true;

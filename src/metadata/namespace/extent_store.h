@@ -11,6 +11,7 @@
 #include "common/copy_on_write.h"
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/namespace/extent.h"
+#include "metadata/namespace/extent_array.h"
 #include "metadata/namespace/segment_list.h"
 #include "metadata/teams/memory_ledger.h"
 
@@ -18,20 +19,21 @@ namespace rackfs::metadata {
 
 // Up to kMaxSegmentExtents consecutive extents, which files can share. A free slot has none.
 struct Segment {
-  std::vector<Extent> extents;
+  ExtentArray extents;
   uint32_t reference_count = 0;
   // The team that is charged for the segment: that of the first file that used it.
-  TeamId owner : 31 = kAdministratorTeamId;
-  bool has_hole : 1 = false;
+  TeamId owner = kAdministratorTeamId;
 };
+static_assert(sizeof(Segment) == 32);
 
 // The content of one file. Only ExtentStore changes it.
 struct ExtentList {
   uint64_t GetSize() const { return segments.GetCount() == 0 ? 0 : segments.GetLast().end_offset; }
 
-  SegmentList segments;
+  [[no_unique_address]] SegmentList segments;
   uint32_t extent_count = 0;
 };
+static_assert(sizeof(ExtentList) == 16);
 
 // The content of a file that is yet to be built from ranges of other files.
 struct ConcatenationPlan {
@@ -78,7 +80,7 @@ class ExtentStore {
   // Lets the cache misses of an append overlap with those of its validation.
   void PrefetchLastSegment(const ExtentList& list) const {
     if (list.GetSize() == 0) return;
-    __builtin_prefetch(&segments_[list.segments.GetLast().slot].extents.back());
+    __builtin_prefetch(&segments_[list.segments.GetLast().slot].extents.GetView().back());
   }
 
   // Returns the number of references to the segment at `offset`, which must lie within `list`.
@@ -110,7 +112,7 @@ class ExtentStore {
   Segments::Capture CaptureSegments() { return segments_.CaptureElements(); }
 
   // To load a snapshot, add every slot, then rebuild every list, and then call FinishLoading().
-  void LoadSegment(std::vector<Extent> extents);
+  void LoadSegment(std::span<const Extent> extents);
   // Returns false if `slot` holds no segment or `list` would exceed kMaxFileBytes.
   bool LoadReference(ExtentList& list, SegmentSlot slot);
   void FinishLoading();

@@ -10,14 +10,14 @@ namespace rackfs::metadata {
 
 InodeSlot FileTree::CreateFile(ExtentList extents) {
   const uint64_t version = tables_.IssueSequence();
-  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
-                                  .content = FileContent{std::move(extents), version}},
+  return tables_.inodes.AddInode({.content = FileContent{std::move(extents), version},
+                                  .modification_time_unix_ns = GetTimeUnixNs()},
                                  tables_.cluster.GetEpoch());
 }
 
 InodeSlot FileTree::CreateDirectory(TeamId team_id) {
-  return tables_.inodes.AddInode({.modification_time_unix_ns = GetTimeUnixNs(),
-                                  .content = DirectoryContent{.team_id = team_id}},
+  return tables_.inodes.AddInode({.content = DirectoryPointer({.team_id = team_id}),
+                                  .modification_time_unix_ns = GetTimeUnixNs()},
                                  tables_.cluster.GetEpoch());
 }
 
@@ -43,8 +43,7 @@ void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name)
   ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
   Inode& inode = RecordChange(slot);
   inode.parent = parent;
-  // Assignment would keep the buffer of a longer name or staging key.
-  std::string(name).swap(inode.name);
+  inode.name = InodeName(name);
   inode.link_sequence = tables_.IssueSequence();
   if (inode.GetUsage().GetEntryCount() > 1 && tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
     inode.GetDirectory().move_time_unix_ns = inode.change_time_unix_ns;
@@ -56,9 +55,9 @@ void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name)
 void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment) {
   DetachInode(slot);
   Inode& inode = tables_.inodes.GetMutable(slot);
-  inode.name = std::move(key);
+  inode.name = InodeName(key);
   detachment.time_unix_ms = tables_.cluster.GetLatestTimeUnixMs();
-  inode.detachment = std::make_shared<Detachment>(std::move(detachment));
+  inode.SetField(&RareInodeFields::detachment, std::make_shared<Detachment>(std::move(detachment)));
   AttachInode(slot, InodeState::kStaged);
 }
 
@@ -66,8 +65,9 @@ void FileTree::TrashInode(InodeSlot slot, std::string path) {
   const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
   Inode& inode = RecordChange(slot);
-  inode.detachment =
-      std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(), std::move(path));
+  inode.SetField(&RareInodeFields::detachment,
+                 std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(),
+                                              std::move(path)));
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kTrashed);
 }
@@ -75,7 +75,7 @@ void FileTree::TrashInode(InodeSlot slot, std::string path) {
 void FileTree::ReleaseInode(InodeSlot slot) {
   const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
-  tables_.inodes.GetMutable(slot).releasing_team_id = team_id;
+  tables_.inodes.GetMutable(slot).SetField(&RareInodeFields::releasing_team_id, team_id);
   AttachInode(slot, InodeState::kReleased);
 }
 
@@ -98,10 +98,10 @@ Inode& FileTree::RecordChange(InodeSlot slot) {
   return inode;
 }
 
-void FileTree::SetAttributes(InodeSlot slot, std::shared_ptr<const std::string> attributes) {
+void FileTree::SetAttributes(InodeSlot slot, std::string_view attributes) {
   Inode& inode = ModifyInode(slot);
   const Usage old_usage = inode.GetUsage();
-  inode.attributes = std::move(attributes);
+  inode.extras.SetAttributes(attributes);
   AddUsage(slot, inode.GetUsage() - old_usage);
 }
 
@@ -120,22 +120,22 @@ void FileTree::ModifyContent(InodeSlot slot, bool is_rewrite,
   FileContent& file = inode.GetFile();
   ChangeExtents(slot, change);
   file.version = tables_.IssueSequence();
-  if (is_rewrite) file.rewrite_version = file.version;
+  if (is_rewrite) inode.SetField(&RareInodeFields::rewrite_version, file.version);
   inode.modification_time_unix_ns = GetTimeUnixNs();
   if (tables_.inodes[slot].state == InodeState::kStaged) TouchStagingFile(slot);
 }
 
 InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
-  Detachment detachment = *tables_.inodes[slot].detachment;
+  Detachment detachment = *tables_.inodes[slot].GetDetachment();
   ExtentList extents;
   ChangeExtents(slot, [&](ExtentList& list) { std::swap(list, extents); });
   ReleaseInode(slot);
   const InodeSlot new_slot = CreateFile();
   const Inode& old_inode = tables_.inodes[slot];
-  std::string key = old_inode.name;
-  auto attributes = old_inode.attributes;
+  std::string key(old_inode.GetName());
+  const std::string attributes = old_inode.extras.GetAttributes();
   Inode& new_inode = tables_.inodes.GetMutable(new_slot);
-  new_inode.attributes = std::move(attributes);
+  new_inode.extras.SetAttributes(attributes);
   new_inode.GetFile().extents = std::move(extents);
   StageFile(new_slot, std::move(key), std::move(detachment));
   return new_slot;
@@ -143,18 +143,19 @@ InodeSlot FileTree::ReissueStagingFile(InodeSlot slot) {
 
 void FileTree::SetStagingRole(InodeSlot slot, StagingRole role) {
   const Inode& inode = tables_.inodes[slot];
-  Detachment detachment = *inode.detachment;
+  Detachment detachment = *inode.GetDetachment();
   detachment.staging_role = role;
-  StageFile(slot, inode.name, std::move(detachment));
+  StageFile(slot, std::string(inode.GetName()), std::move(detachment));
 }
 
 void FileTree::TouchStagingFile(InodeSlot slot) {
   const Inode& inode = tables_.inodes[slot];
-  if (!inode.name.empty()) StageFile(slot, inode.name, *inode.detachment);
+  if (!inode.GetName().empty())
+    StageFile(slot, std::string(inode.GetName()), *inode.GetDetachment());
 }
 
 void FileTree::ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms) {
-  ModifyInode(slot).retain_until_unix_ms = retain_until_unix_ms;
+  ModifyInode(slot).SetField(&RareInodeFields::retain_until_unix_ms, retain_until_unix_ms);
   PropagateRetention(slot);
 }
 
@@ -193,11 +194,12 @@ void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
 
 void FileTree::PropagateRetention(InodeSlot slot) {
   InodeTable& inodes = tables_.inodes;
-  const int64_t retain_until_unix_ms = inodes[slot].retain_until_unix_ms;
+  const int64_t retain_until_unix_ms = inodes[slot].GetRetainUntilUnixMs();
   for (InodeSlot ancestor = inodes[slot].parent;
-       ancestor != kRootSlot && inodes[ancestor].retain_until_unix_ms < retain_until_unix_ms;
+       ancestor != kRootSlot && inodes[ancestor].GetRetainUntilUnixMs() < retain_until_unix_ms;
        ancestor = inodes[ancestor].parent) {
-    inodes.GetMutable(ancestor).retain_until_unix_ms = retain_until_unix_ms;
+    inodes.GetMutable(ancestor).SetField(&RareInodeFields::retain_until_unix_ms,
+                                         retain_until_unix_ms);
   }
 }
 

@@ -3,10 +3,14 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
+#include <type_traits>
 #include <variant>
 
 #include "common/identifiers.h"
 #include "metadata/namespace/extent_store.h"
+#include "metadata/namespace/inode_extras.h"
+#include "metadata/namespace/inode_name.h"
 #include "metadata/teams/usage.h"
 
 namespace rackfs::metadata {
@@ -32,7 +36,6 @@ enum class InodeState : uint8_t {
 struct FileContent {
   ExtentList extents;
   uint64_t version = 0;
-  uint64_t rewrite_version = 0;
 };
 
 // The entries that a directory of a tree snapshot has yet to receive: those of `source` that were
@@ -62,35 +65,47 @@ struct DirectoryContent {
   std::shared_ptr<const PendingCopy> pending_copy;
 };
 
-// How a staging file is charged. Values are part of the snapshot format.
-enum class StagingRole : uint8_t {
-  kFile = 0,
-  // The next two need feature level 3. Only the bytes count.
-  kPart = 1,
-  // Only the bytes count, and as trash.
-  kDuplicatePart = 2,
+// Keeps a DirectoryContent outside its Inode, and copies it with that.
+class DirectoryPointer {
+ public:
+  explicit DirectoryPointer(DirectoryContent content)
+      : content_(std::make_unique<DirectoryContent>(std::move(content))) {}
+  DirectoryPointer(const DirectoryPointer& other) : DirectoryPointer(*other) {}
+  DirectoryPointer(DirectoryPointer&&) = default;
+  DirectoryPointer& operator=(DirectoryPointer other) noexcept {
+    content_.swap(other.content_);
+    return *this;
+  }
+
+  DirectoryContent& operator*() const { return *content_; }
+
+ private:
+  std::unique_ptr<DirectoryContent> content_;
 };
 
-// What a staged or trashed inode has instead of a parent.
-struct Detachment {
-  // The team to whose quota the inode is charged.
-  TeamId team_id = kAdministratorTeamId;
-  // The time of deletion, or of the last use of a staging file with a key.
-  int64_t time_unix_ms = 0;
-  // The path at deletion, or the target of a file that was staged at feature level 2 or above.
-  std::string path;
-  TeamId creator_team_id = kAdministratorTeamId;
-  // The owner of a staging file without a key.
-  SessionId session_id = 0;
-  StagingRole staging_role = StagingRole::kFile;
-};
-
+// A file with one segment, a name of up to InodeName::kInlineBytes and no extras has no allocation.
 struct Inode {
-  bool IsDirectory() const { return std::holds_alternative<DirectoryContent>(content); }
+  bool IsDirectory() const { return std::holds_alternative<DirectoryPointer>(content); }
   const FileContent& GetFile() const { return std::get<FileContent>(content); }
   FileContent& GetFile() { return std::get<FileContent>(content); }
-  const DirectoryContent& GetDirectory() const { return std::get<DirectoryContent>(content); }
-  DirectoryContent& GetDirectory() { return std::get<DirectoryContent>(content); }
+  const DirectoryContent& GetDirectory() const { return *std::get<DirectoryPointer>(content); }
+  DirectoryContent& GetDirectory() { return *std::get<DirectoryPointer>(content); }
+
+  // For a staging file, its key.
+  std::string_view GetName() const { return name.GetView(); }
+
+  // Returns null unless the inode is staged or trashed. Valid until SetField() replaces it.
+  const Detachment* GetDetachment() const { return extras.GetFields().detachment.get(); }
+  int64_t GetRetainUntilUnixMs() const { return extras.GetFields().retain_until_unix_ms; }
+  uint64_t GetRewriteVersion() const { return extras.GetFields().rewrite_version; }
+  TeamId GetReleasingTeamId() const { return extras.GetFields().releasing_team_id; }
+
+  template <typename Value>
+  void SetField(Value RareInodeFields::* field, std::type_identity_t<Value> value) {
+    RareInodeFields fields = extras.GetFields();
+    fields.*field = std::move(value);
+    extras.SetFields(std::move(fields));
+  }
 
   // True for a directory of a tree snapshot that lacks entries.
   bool IsIncomplete() const { return IsDirectory() && GetDirectory().pending_copy != nullptr; }
@@ -105,11 +120,15 @@ struct Inode {
   }
   // Excludes entries and segments. Includes what copies share, because any change can unshare it.
   int64_t GetMemoryBytes() const {
-    size_t byte_count = name.size() + (attributes ? attributes->size() : 0);
+    size_t byte_count = name.GetAllocatedBytes() + extras.GetAttributeMemoryBytes();
     // The indexes of the trash and of staging hold another copy of the path or key.
-    if (detachment) byte_count += kInodeBytes + name.size() + 2 * detachment->path.size();
-    if (!IsDirectory()) byte_count += GetFile().extents.segments.GetReferences().size_bytes();
-    return kInodeBytes + static_cast<int64_t>(byte_count);
+    if (const Detachment* detachment = GetDetachment()) {
+      byte_count += kDetachmentBytes + GetName().size() + 2 * detachment->path.size();
+    }
+    if (IsDirectory()) return kDirectoryInodeBytes + static_cast<int64_t>(byte_count);
+    const SegmentList& segments = GetFile().extents.segments;
+    if (segments.GetCount() > 1) byte_count += segments.GetReferences().size_bytes();
+    return kFileInodeBytes + static_cast<int64_t>(byte_count);
   }
 
   // The units of a work budget that copying or freeing the inode takes.
@@ -117,24 +136,19 @@ struct Inode {
     return IsDirectory() ? 1 : 1 + std::ssize(GetFile().extents.segments.GetReferences()) / 8;
   }
 
-  // For a staging file, its key.
-  std::string name;
+  // The next two fill the padding of the variant.
+  [[no_unique_address]] std::variant<FileContent, DirectoryPointer> content;
+  InodeState state = InodeState::kFree;
+  InodeName name;
   InodeSlot parent = kRootSlot;
   uint32_t generation = 0;
-  InodeState state = InodeState::kFree;
-  // The team that is charged for the memory of a released inode. Not stored.
-  TeamId releasing_team_id = kAdministratorTeamId;
   // Orders the linking or deletion of the inode against tree snapshots and other deletions.
   uint64_t link_sequence = 0;
   int64_t modification_time_unix_ns = 0;
   // Zero if the last change was at feature level 1.
   int64_t change_time_unix_ns = 0;
-  // For a directory, the latest date of any file that is or was below it.
-  int64_t retain_until_unix_ms = 0;
-  std::variant<FileContent, DirectoryContent> content;
-  // A serialized proto::FileInfo that has only attributes, or null.
-  std::shared_ptr<const std::string> attributes;
-  std::shared_ptr<const Detachment> detachment;
+  InodeExtras extras;
 };
+static_assert(sizeof(Inode) == 96);
 
 }  // namespace rackfs::metadata

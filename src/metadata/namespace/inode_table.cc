@@ -11,7 +11,7 @@ constexpr int kEpochShift = 24;
 constexpr uint32_t kCounterMask = (uint32_t{1} << kEpochShift) - 1;
 
 TrashKey MakeTrashKey(const Inode& inode) {
-  return {inode.detachment->team_id, inode.detachment->path + "/", inode.link_sequence};
+  return {inode.GetDetachment()->team_id, inode.GetDetachment()->path + "/", inode.link_sequence};
 }
 
 std::array<TeamId, 3> GetViewingTeams(const Detachment& staging) {
@@ -37,11 +37,11 @@ InodeLocation InodeTable::LocateInode(InodeSlot slot) const {
     location.has_incomplete_ancestor |= inode->IsIncomplete();
   }
   location.state = inode->state;
-  if (inode->detachment) {
-    location.team_id = inode->detachment->team_id;
-    location.staging_role = inode->detachment->staging_role;
+  if (inode->GetDetachment()) {
+    location.team_id = inode->GetDetachment()->team_id;
+    location.staging_role = inode->GetDetachment()->staging_role;
   } else if (inode->state == InodeState::kReleased) {
-    location.team_id = inode->releasing_team_id;
+    location.team_id = inode->GetReleasingTeamId();
   } else if (inode->IsDirectory()) {
     location.team_id = inode->GetDirectory().team_id;
   }
@@ -60,11 +60,7 @@ InodeSlot InodeTable::AddInode(Inode inode, uint32_t epoch) {
 
 void InodeTable::AttachInode(InodeSlot slot, InodeState state) {
   Inode& inode = inodes_.GetMutable(slot);
-  if (state == InodeState::kFree) {
-    // Assignment alone would keep the buffer of the name.
-    Inode free_inode{.generation = inode.generation};
-    std::swap(inode, free_inode);
-  }
+  if (state == InodeState::kFree) inode = {.generation = inode.generation};
   inode.state = state;
   if (state != InodeState::kLinked) {
     IndexInode(slot);
@@ -77,7 +73,7 @@ void InodeTable::AttachInode(InodeSlot slot, InodeState state) {
 void InodeTable::DetachInode(InodeSlot slot) {
   Inode& inode = inodes_.GetMutable(slot);
   if (inode.state == InodeState::kStaged) {
-    for (const TeamId team_id : GetViewingTeams(*inode.detachment)) {
+    for (const TeamId team_id : GetViewingTeams(*inode.GetDetachment())) {
       indexes_.visible_staging.erase({team_id, slot});
     }
   }
@@ -88,18 +84,19 @@ void InodeTable::DetachInode(InodeSlot slot) {
     indexes_.released_slots.erase(slot);
   } else if (inode.state == InodeState::kTrashed) {
     indexes_.trash.erase(MakeTrashKey(inode));
-    indexes_.trash_expiry.erase({inode.detachment->time_unix_ms, slot});
-  } else if (inode.name.empty()) {
-    const auto session = indexes_.session_staging.find(inode.detachment->session_id);
+    indexes_.trash_expiry.erase({inode.GetDetachment()->time_unix_ms, slot});
+  } else if (inode.GetName().empty()) {
+    const auto session = indexes_.session_staging.find(inode.GetDetachment()->session_id);
     session->second.erase(slot);
     if (session->second.empty()) indexes_.session_staging.erase(session);
   } else {
-    indexes_.keyed_staging.erase({inode.detachment->creator_team_id, inode.name});
-    indexes_.staging_expiry.erase({inode.detachment->time_unix_ms, slot});
+    indexes_.keyed_staging.erase(
+        {inode.GetDetachment()->creator_team_id, std::string(inode.GetName())});
+    indexes_.staging_expiry.erase({inode.GetDetachment()->time_unix_ms, slot});
   }
   inode.state = InodeState::kDetached;
   inode.parent = kRootSlot;
-  inode.detachment = nullptr;
+  inode.SetField(&RareInodeFields::detachment, nullptr);
 }
 
 void InodeTable::UpdatePathBounds(InodeSlot directory) {
@@ -132,7 +129,7 @@ bool InodeTable::IndexInode(InodeSlot slot) {
   }
   if (inode.state == InodeState::kReleased) return indexes_.released_slots.insert(slot).second;
 
-  const Detachment& detachment = *inode.detachment;
+  const Detachment& detachment = *inode.GetDetachment();
   if (inode.state == InodeState::kTrashed) {
     indexes_.trash_expiry.insert({detachment.time_unix_ms, slot});
     return indexes_.trash.insert({MakeTrashKey(inode), slot}).second;
@@ -140,11 +137,13 @@ bool InodeTable::IndexInode(InodeSlot slot) {
   for (const TeamId team_id : GetViewingTeams(detachment)) {
     indexes_.visible_staging.insert({team_id, slot});
   }
-  if (inode.name.empty()) {
+  if (inode.GetName().empty()) {
     return indexes_.session_staging[detachment.session_id].insert(slot).second;
   }
   indexes_.staging_expiry.insert({detachment.time_unix_ms, slot});
-  return indexes_.keyed_staging.insert({{detachment.creator_team_id, inode.name}, slot}).second;
+  return indexes_.keyed_staging
+      .insert({{detachment.creator_team_id, std::string(inode.GetName())}, slot})
+      .second;
 }
 
 }  // namespace rackfs::metadata

@@ -12,7 +12,8 @@ void PathBoundIndex::ChangeCounts(const Inode& entry, int32_t change) {
   if (entry.parent == kRootSlot) return;
   const PathBounds below = entry.IsDirectory() ? entry.GetDirectory().path_bounds : PathBounds();
   ChangeCount(depth_counts_, entry.parent, below.max_depth + 1, change);
-  ChangeCount(length_counts_, entry.parent, below.max_path_bytes + entry.name.size() + 1, change);
+  ChangeCount(length_counts_, entry.parent, below.max_path_bytes + entry.GetName().size() + 1,
+              change);
 }
 
 void PathBoundIndex::ChangeCount(Counts& counts, InodeSlot directory, size_t value,

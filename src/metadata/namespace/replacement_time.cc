@@ -13,7 +13,7 @@ namespace {
 int64_t GetDeletionTimeUnixNs(const Inode& inode) {
   constexpr int64_t kNanosecondsPerMs = 1'000'000;
   constexpr int64_t kMaxTimeMs = std::numeric_limits<int64_t>::max() / kNanosecondsPerMs;
-  return std::min(inode.detachment->time_unix_ms + 1, kMaxTimeMs) * kNanosecondsPerMs;
+  return std::min(inode.GetDetachment()->time_unix_ms + 1, kMaxTimeMs) * kNanosecondsPerMs;
 }
 
 }  // namespace
@@ -26,7 +26,8 @@ int64_t FindReplacementTimeUnixNs(const Tables& tables, InodeSlot slot) {
   const InodeLocation location = inodes.LocateInode(slot);
   if (location.state != InodeState::kLinked) return 0;
   PathComponents components;
-  for (; slot != kRootSlot; slot = inodes[slot].parent) components.push_back(inodes[slot].name);
+  for (; slot != kRootSlot; slot = inodes[slot].parent)
+    components.push_back(inodes[slot].GetName());
   std::ranges::reverse(components);
 
   const TrashKey key{location.team_id, JoinPath(components) + "/", UINT64_MAX};
@@ -50,7 +51,7 @@ int64_t FindReplacementTimeUnixNs(const Tables& tables, InodeSlot slot) {
 void StoreReplacementTime(Tables& tables, InodeSlot trash_slot) {
   if (!tables.cluster.HasFeatureLevel(kFeatureLevel4)) return;
   const absl::StatusOr<ResolvedPath> path =
-      ResolvePath(tables, kAdministratorTeamId, tables.inodes[trash_slot].detachment->path,
+      ResolvePath(tables, kAdministratorTeamId, tables.inodes[trash_slot].GetDetachment()->path,
                   proto::ACCESS_LEVEL_READ);
   if (!path.ok() || !path->IsPresent()) return;
   const int64_t time_unix_ns = FindReplacementTimeUnixNs(tables, path->slot);

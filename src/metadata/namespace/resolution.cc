@@ -64,7 +64,7 @@ absl::StatusOr<ResolvedFile> ResolveFileId(const Tables& tables, TeamId caller,
   // An unfinished upload is hidden from grantees other than its creator.
   const bool is_hidden = location.state == InodeState::kStaged && caller != kAdministratorTeamId &&
                          caller != location.team_id &&
-                         caller != tables.inodes[*slot].detachment->creator_team_id;
+                         caller != tables.inodes[*slot].GetDetachment()->creator_team_id;
   if (is_hidden || !(is_public || tables.teams.HasAccess(caller, location.team_id, level))) {
     return MakeAccessError(tables, caller, level, DescribeFile(reference));
   }
@@ -107,7 +107,7 @@ absl::StatusOr<std::string> ExpandRelativePath(const Tables& tables, TeamId call
   if (directory.state != InodeState::kLinked) return MakeNotFoundError(DescribeFile(reference));
   PathComponents components;
   for (InodeSlot slot = directory.slot; slot != kRootSlot; slot = tables.inodes[slot].parent) {
-    components.push_back(tables.inodes[slot].name);
+    components.push_back(tables.inodes[slot].GetName());
   }
   std::ranges::reverse(components);
   if (id_end < path.size()) components.push_back(path.substr(id_end + 1));

@@ -8,14 +8,13 @@ constexpr size_t kGrowthDivisor = 16;
 }  // namespace
 
 SegmentReference& SegmentList::GetMutableLast() {
-  return references_ ? UnshareReferences().back() : only_reference_;
+  return GetShared() != nullptr ? UnshareReferences().back() : only_reference_;
 }
 
 void SegmentList::ReplaceRange(size_t first_index, size_t end_index,
                                std::span<const SegmentReference> references) {
   if (end_index - first_index == GetCount() && references.size() <= 1) {
-    only_reference_ = references.empty() ? SegmentReference() : references.front();
-    references_ = nullptr;
+    *this = references.empty() ? SegmentList() : SegmentList(references.front());
     return;
   }
   std::vector<SegmentReference>& list = UnshareReferences();
@@ -29,12 +28,12 @@ void SegmentList::ReplaceRange(size_t first_index, size_t end_index,
 }
 
 std::vector<SegmentReference>& SegmentList::UnshareReferences() {
-  // Releasing the temporary owner orders the change after the reads of former owners.
-  if (std::shared_ptr(references_).use_count() != 2) {
+  if (GetShared() == nullptr || GetShared()->owner_count != 1) {
     const std::span<const SegmentReference> current = GetReferences();
-    references_ = std::make_shared<std::vector<SegmentReference>>(current.begin(), current.end());
+    auto* const shared = new SharedReferences{{current.begin(), current.end()}};
+    *this = SegmentList({std::bit_cast<uint64_t>(shared), kSharedSlot});
   }
-  return *references_;
+  return GetShared()->references;
 }
 
 }  // namespace rackfs::metadata

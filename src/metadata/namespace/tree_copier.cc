@@ -8,7 +8,7 @@ namespace rackfs::metadata {
 
 InodeSlot TreeCopier::CopyInode(InodeSlot source, uint64_t sequence) {
   Inode copy = inodes_[source];
-  copy.retain_until_unix_ms = 0;
+  copy.SetField(&RareInodeFields::retain_until_unix_ms, 0);
   copy.link_sequence = sequence;
   if (copy.IsDirectory()) {
     DirectoryContent& directory = copy.GetDirectory();
@@ -112,7 +112,7 @@ void TreeCopier::AddPendingCopy(InodeSlot directory) {
 void TreeCopier::CopyEntry(InodeSlot directory, InodeSlot entry) {
   const uint64_t sequence = inodes_[directory].GetDirectory().pending_copy->sequence;
   if (inodes_[entry].link_sequence >= sequence ||
-      inodes_.GetEntries().FindChild(directory, inodes_[entry].name)) {
+      inodes_.GetEntries().FindChild(directory, inodes_[entry].GetName())) {
     return;
   }
   const InodeSlot slot = CopyInode(entry, sequence);

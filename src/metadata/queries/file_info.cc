@@ -44,7 +44,7 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
   RETURN_IF_ERROR(check_count(std::max(added.size(), removed_keys.size())));
 
   proto::FileInfo old_info;
-  if (current) RACKFS_CHECK(old_info.ParseFromString(*current));
+  RACKFS_CHECK(old_info.ParseFromString(current));
   std::map<std::string_view, std::string_view> values;
   for (const proto::Attribute& attribute : old_info.attributes()) {
     values[attribute.key()] = attribute.value();
@@ -68,14 +68,15 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
     attribute.set_key(std::string(key));
     attribute.set_value(std::string(value));
   }
-  return std::make_shared<const std::string>(info.SerializeAsString());
+  return info.SerializeAsString();
 }
 
 std::optional<std::string> FindAttribute(const Inode& inode, std::string_view key) {
   // Most searches need no parsing.
-  if (!inode.attributes || inode.attributes->find(key) == std::string::npos) return std::nullopt;
+  const EncodedAttributes attributes = inode.extras.GetAttributes();
+  if (attributes.find(key) == std::string::npos) return std::nullopt;
   proto::FileInfo info;
-  RACKFS_CHECK(info.ParseFromString(*inode.attributes));
+  RACKFS_CHECK(info.ParseFromString(attributes));
   for (const proto::Attribute& attribute : info.attributes()) {
     if (attribute.key() == key) return attribute.value();
   }
@@ -89,8 +90,9 @@ void AddReplacementTime(const Tables& tables, InodeSlot slot, proto::FileInfo& i
 
 void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::FileInfo& info) {
   const Inode& inode = tables.inodes[slot];
-  if (inode.attributes) RACKFS_CHECK(info.ParseFromString(*inode.attributes));
-  info.set_name(inode.name);
+  if (inode.extras.HasAttributes())
+    RACKFS_CHECK(info.ParseFromString(inode.extras.GetAttributes()));
+  info.mutable_name()->assign(inode.GetName());
   info.set_file_id(tables.inodes.GetFileId(slot));
   info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
   info.set_change_time_unix_ns(inode.change_time_unix_ns);
@@ -108,8 +110,8 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_size(file.extents.GetSize());
   info.set_extent_count(file.extents.extent_count);
   info.set_version(file.version);
-  info.set_rewrite_version(file.rewrite_version);
-  info.set_retain_until_unix_ms(inode.retain_until_unix_ms);
+  info.set_rewrite_version(inode.GetRewriteVersion());
+  info.set_retain_until_unix_ms(inode.GetRetainUntilUnixMs());
 }
 
 }  // namespace rackfs::metadata

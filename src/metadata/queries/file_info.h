@@ -12,14 +12,14 @@
 
 namespace rackfs::metadata {
 
-// The representation of Inode::attributes.
-using EncodedAttributes = std::shared_ptr<const std::string>;
+// A serialized proto::FileInfo that has only attributes. Empty if there are none.
+using EncodedAttributes = std::string;
 
 // Returns `current` without `removed_keys` and with `added`, of which the last value of a key wins.
 // Returns InvalidArgument for an empty key or a result above the limits.
 absl::StatusOr<EncodedAttributes> EncodeAttributes(
     const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
-    const EncodedAttributes& current = nullptr,
+    const EncodedAttributes& current = {},
     const google::protobuf::RepeatedPtrField<std::string>& removed_keys = {});
 
 // Describes an inode in the empty `info`. The totals of the root cover what `caller` may read.

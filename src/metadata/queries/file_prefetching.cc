@@ -69,12 +69,13 @@ void PrefetchFiles(const Tables& tables, std::span<const proto::FileReference* c
   lists.reserve(cursors.size());
   for (const Cursor& cursor : cursors) {
     const Inode& inode = inodes[cursor.slot];
+    inode.extras.Prefetch();
     if (inode.IsDirectory() || inode.GetFile().extents.GetSize() == 0) continue;
     lists.push_back(&inode.GetFile().extents);
     __builtin_prefetch(&segments[lists.back()->segments.GetLast().slot]);
   }
   for (const ExtentList* list : lists) {
-    __builtin_prefetch(segments[list->segments.GetLast().slot].extents.data());
+    __builtin_prefetch(segments[list->segments.GetLast().slot].extents.GetView().data());
     tables.extents.PrefetchLastSegment(*list);
   }
 }

@@ -22,8 +22,8 @@ std::string GetFirstKey(const std::string& prefix, const std::string& start_afte
 }
 
 size_t EstimateEntryBytes(const Inode& inode) {
-  return inode.name.size() + (inode.attributes ? inode.attributes->size() : 0) +
-         (inode.detachment ? inode.detachment->path.size() : 0);
+  return inode.GetName().size() + inode.extras.GetAttributes().size() +
+         (inode.GetDetachment() ? inode.GetDetachment()->path.size() : 0);
 }
 
 class Query {
@@ -144,7 +144,7 @@ class Query {
       const Inode& inode = tables_.inodes[entry->second];
       if (!ReserveEntry(EstimateEntryBytes(inode))) break;
       proto::UploadEntry& upload = *response_.add_uploads();
-      upload.set_target_path(GetTargetPath(*inode.detachment));
+      upload.set_target_path(GetTargetPath(*inode.GetDetachment()));
       FillFileInfo(tables_, caller_, entry->second, *upload.mutable_file());
     }
     return absl::OkStatus();
@@ -274,8 +274,8 @@ class Query {
       }
       proto::TrashEntry& output = *response_.add_trash_entries();
       output.set_trash_id(tables_.inodes.GetFileId(slot));
-      output.set_path(inode.detachment->path);
-      output.set_deletion_time_unix_ms(inode.detachment->time_unix_ms);
+      output.set_path(inode.GetDetachment()->path);
+      output.set_deletion_time_unix_ms(inode.GetDetachment()->time_unix_ms);
       FillFileInfo(tables_, caller_, slot, *output.mutable_file());
     }
   }

@@ -22,7 +22,7 @@ std::string GetTrashName(TeamId team_id, const std::string& path) {
 }
 
 std::string GetTrashName(const Inode& entry) {
-  return GetTrashName(entry.detachment->team_id, entry.detachment->path + "/");
+  return GetTrashName(entry.GetDetachment()->team_id, entry.GetDetachment()->path + "/");
 }
 
 std::string GetGrantName(TeamId owner_id, TeamId grantee_id) {
@@ -128,11 +128,12 @@ class ChangeBuilder {
     } else if (const auto slot = tables_.inodes.FindInode(undeletion.trash_id())) {
       const Inode& entry = tables_.inodes[*slot];
       if (entry.state != InodeState::kTrashed ||
-          !tables_.teams.HasAccess(caller_, entry.detachment->team_id, proto::ACCESS_LEVEL_WRITE)) {
+          !tables_.teams.HasAccess(caller_, entry.GetDetachment()->team_id,
+                                   proto::ACCESS_LEVEL_WRITE)) {
         return;
       }
-      AddName(GetTrashName(entry), entry.detachment->team_id);
-      owner_id = entry.detachment->team_id;
+      AddName(GetTrashName(entry), entry.GetDetachment()->team_id);
+      owner_id = entry.GetDetachment()->team_id;
     }
     const auto destination =
         ResolvePath(tables_, caller_, undeletion.destination(), proto::ACCESS_LEVEL_WRITE);
@@ -189,7 +190,7 @@ std::vector<std::string> ListReadRightNames(const Tables& tables, const Principa
   if (top.state == InodeState::kTrashed) names.push_back(GetTrashName(top));
   if (top.state == InodeState::kLinked) {
     PathComponents components;
-    for (const InodeSlot slot : slots) components.push_back(tables.inodes[slot].name);
+    for (const InodeSlot slot : slots) components.push_back(tables.inodes[slot].GetName());
     std::ranges::reverse(components);
     names.push_back(GetTreeName(components));
   }
@@ -201,7 +202,8 @@ bool MayExpire(const Tables& tables, FileId file_id, int64_t deletion_unix_ms) {
   if (slots.empty()) return false;
   const Inode& top = tables.inodes[slots.back()];
   return top.state == InodeState::kStaged ||
-         (top.state == InodeState::kTrashed && top.detachment->time_unix_ms <= deletion_unix_ms);
+         (top.state == InodeState::kTrashed &&
+          top.GetDetachment()->time_unix_ms <= deletion_unix_ms);
 }
 
 }  // namespace rackfs::metadata

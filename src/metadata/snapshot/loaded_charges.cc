@@ -30,7 +30,7 @@ void SumDirectory(InodeTable& inodes, InodeSlot directory, size_t depth,
     const PendingCopy& copy = *inodes[target].GetDirectory().pending_copy;
     inodes.GetEntries().VisitChildren(copy.source, "", [&](InodeSlot entry) {
       return inodes[entry].link_sequence >= copy.sequence ||
-             inodes.GetEntries().FindChild(target, inodes[entry].name) || add_entry(entry);
+             inodes.GetEntries().FindChild(target, inodes[entry].GetName()) || add_entry(entry);
     });
     target = copy.source;
   }

@@ -150,7 +150,7 @@ class Loader : public SnapshotLoader {
     if (!std::ranges::all_of(extents, &Extent::IsValid)) {
       return MakeSnapshotError("an extent is empty or out of range");
     }
-    tables_->extents.LoadSegment(std::move(extents));
+    tables_->extents.LoadSegment(extents);
     return absl::OkStatus();
   }
 
@@ -158,25 +158,26 @@ class Loader : public SnapshotLoader {
     if (!HasValidShape(stored) || stored.link_sequence() > tables_->last_sequence) {
       return MakeSnapshotError("the fields of an inode do not match its state");
     }
-    Inode inode{.name = stored.name(),
+    if (stored.attributes().size() > InodeExtras::kMaxAttributesBytes ||
+        (!stored.attributes().empty() && !proto::FileInfo().ParseFromString(stored.attributes()))) {
+      return MakeSnapshotError("the attributes of an inode are malformed");
+    }
+    RareInodeFields fields = {.retain_until_unix_ms = stored.retain_until_unix_ms(),
+                              .rewrite_version = stored.file().rewrite_version()};
+    if (stored.has_detachment()) {
+      ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
+    }
+    Inode inode{.state = static_cast<InodeState>(stored.state()),
+                .name = InodeName(stored.name()),
                 .parent = stored.parent(),
                 .generation = stored.generation(),
-                .state = static_cast<InodeState>(stored.state()),
                 .link_sequence = stored.link_sequence(),
                 .modification_time_unix_ns = stored.modification_time_unix_ns(),
                 .change_time_unix_ns = stored.change_time_unix_ns(),
-                .retain_until_unix_ms = stored.retain_until_unix_ms()};
-    if (!stored.attributes().empty()) {
-      if (!proto::FileInfo().ParseFromString(stored.attributes())) {
-        return MakeSnapshotError("the attributes of an inode are malformed");
-      }
-      inode.attributes = std::make_shared<std::string>(stored.attributes());
-    }
-    if (stored.has_detachment()) {
-      ASSIGN_OR_RETURN(inode.detachment, DecodeDetachment(stored.detachment()));
-    }
+                .extras = {stored.attributes(), std::move(fields)}};
     if (stored.has_directory()) {
-      ASSIGN_OR_RETURN(inode.content, DecodeDirectory(stored.directory()));
+      ASSIGN_OR_RETURN(DirectoryContent directory, DecodeDirectory(stored.directory()));
+      inode.content = DirectoryPointer(std::move(directory));
     } else {
       ASSIGN_OR_RETURN(inode.content, LoadFile(stored.file()));
     }
@@ -223,7 +224,7 @@ class Loader : public SnapshotLoader {
   }
 
   absl::StatusOr<FileContent> LoadFile(const proto::StoredInode::File& stored) {
-    FileContent file{.version = stored.version(), .rewrite_version = stored.rewrite_version()};
+    FileContent file{.version = stored.version()};
 
     for (const SegmentSlot slot : stored.segment_slots()) {
       if (!tables_->extents.LoadReference(file.extents, slot)) {

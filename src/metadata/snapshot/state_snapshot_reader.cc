@@ -50,7 +50,6 @@ void EncodeFile(const FileContent& file, proto::StoredInode::File& stored) {
     stored.add_segment_slots(reference.slot);
   }
   stored.set_version(file.version);
-  stored.set_rewrite_version(file.rewrite_version);
 }
 
 void EncodeDirectory(const DirectoryContent& directory, proto::StoredInode::Directory& stored) {
@@ -74,25 +73,26 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
   stored.set_generation(inode.generation);
   if (inode.state == InodeState::kFree) return;
   stored.set_parent(inode.parent);
-  stored.set_name(inode.name);
+  stored.set_name(inode.GetName().data(), inode.GetName().size());
   stored.set_link_sequence(inode.link_sequence);
   stored.set_modification_time_unix_ns(inode.modification_time_unix_ns);
   stored.set_change_time_unix_ns(inode.change_time_unix_ns);
-  stored.set_retain_until_unix_ms(inode.retain_until_unix_ms);
-  if (inode.attributes) stored.set_attributes(*inode.attributes);
-  if (inode.detachment) {
+  stored.set_retain_until_unix_ms(inode.GetRetainUntilUnixMs());
+  if (inode.extras.HasAttributes()) stored.set_attributes(inode.extras.GetAttributes());
+  if (inode.GetDetachment()) {
     proto::StoredInode::Detachment& detachment = *stored.mutable_detachment();
-    detachment.set_team_id(inode.detachment->team_id);
-    detachment.set_time_unix_ms(inode.detachment->time_unix_ms);
-    detachment.set_trash_path(inode.detachment->path);
-    detachment.set_creator_team_id(inode.detachment->creator_team_id);
-    detachment.set_session_id(inode.detachment->session_id);
-    detachment.set_staging_role(static_cast<uint32_t>(inode.detachment->staging_role));
+    detachment.set_team_id(inode.GetDetachment()->team_id);
+    detachment.set_time_unix_ms(inode.GetDetachment()->time_unix_ms);
+    detachment.set_trash_path(inode.GetDetachment()->path);
+    detachment.set_creator_team_id(inode.GetDetachment()->creator_team_id);
+    detachment.set_session_id(inode.GetDetachment()->session_id);
+    detachment.set_staging_role(static_cast<uint32_t>(inode.GetDetachment()->staging_role));
   }
   if (inode.IsDirectory()) {
     EncodeDirectory(inode.GetDirectory(), *stored.mutable_directory());
   } else {
     EncodeFile(inode.GetFile(), *stored.mutable_file());
+    stored.mutable_file()->set_rewrite_version(inode.GetRewriteVersion());
   }
 }
 
@@ -172,7 +172,7 @@ class Reader : public SnapshotReader {
       return stored.ByteSizeLong();
     }
     if (segment_index_ < segments_.size) {
-      const std::span bytes = std::as_bytes(std::span(segments_[segment_index_++].extents));
+      const std::span bytes = std::as_bytes(segments_[segment_index_++].extents.GetView());
       record.add_segments(bytes.data(), bytes.size());
       return bytes.size();
     }

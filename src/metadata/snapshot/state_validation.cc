@@ -88,7 +88,7 @@ absl::Status ValidateChunkReferences(const Tables& tables) {
   uint64_t difference = 0;
   const ExtentStore::Segments& segments = tables.extents.GetSegments();
   for (size_t slot = 0; slot < segments.GetSize(); ++slot) {
-    for (const Extent& extent : segments[slot].extents) {
+    for (const Extent& extent : segments[slot].extents.GetView()) {
       if (!extent.IsHole()) difference += get_weight(extent.GetChunkId()) * extent.GetLength();
     }
   }

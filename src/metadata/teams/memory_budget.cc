@@ -219,7 +219,7 @@ bool IsCopyCommand(const proto::ClientCommand& command) {
 
 int64_t GetMaxAddedBytes(const proto::ClientCommand& command, size_t request_count) {
   // Every parent of a path, and as much again for attributes, a trash entry and rebuilt segments.
-  constexpr size_t kMaxBytesPerRequest = 2 * kMaxPathDepth * kInodeBytes;
+  constexpr size_t kMaxBytesPerRequest = 2 * kMaxPathDepth * kDirectoryInodeBytes;
   constexpr size_t kMaxBytesPerRequestByte = 2;
   constexpr size_t kMaxConcatenationBytes =
       kMaxFileSegments * sizeof(SegmentReference) + kMaxCopiedExtents * 2 * sizeof(Extent);

@@ -8,8 +8,10 @@
 namespace rackfs::metadata {
 
 // The estimated memory of each kind of record, with its index entries and allocator overhead.
-inline constexpr int64_t kInodeBytes = 256;
-inline constexpr int64_t kSegmentBytes = 48;
+inline constexpr int64_t kFileInodeBytes = 128;
+inline constexpr int64_t kDirectoryInodeBytes = 256;
+inline constexpr int64_t kDetachmentBytes = 384;
+inline constexpr int64_t kSegmentBytes = 32;
 inline constexpr int64_t kChunkBytes = 56;
 inline constexpr int64_t kSessionBytes = 256;
 inline constexpr int64_t kSessionResultBytes = 64;
