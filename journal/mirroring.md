@@ -82,6 +82,9 @@ Directories have no origin, because the S3 gateway prunes only directories witho
 A failback finds files without an origin at the first site. Their versions come from the counter of which the second site's state holds a value, so a higher one is a change
 that was never mirrored. Any restore of the source stops the mirror, also one that has lost nothing, since the masters do not know where their lost history ended.
 
+A model-labelled review found that the version and change time of a file miss one that enters the tree with its directory, so a failback deleted it without a conflict. The move time
+of its ancestors now counts too. That would turn the failback's own directory renames into conflicts, so it renames such files one by one, after giving each an origin.
+
 ## Appends at the destination
 
 - **Append in place** shows a part of the new bytes, and cannot set the origin in the same step.

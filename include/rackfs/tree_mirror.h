@@ -43,7 +43,7 @@ struct MirrorOptions {
   // Changes nothing, and passes the planned changes to `report_change`.
   bool is_dry_run = false;
   // Also changes and deletes the files that someone else has written. Otherwise such a file gives
-  // FailedPrecondition before the first change.
+  // FailedPrecondition before the first change, as does a new source that displaces most files.
   bool overwrite = false;
   // Mirrors a source that was restored since the previous call. Otherwise that is
   // FailedPrecondition, except in a dry run.

@@ -131,10 +131,26 @@ class Planner {
       if (successor != nullptr && !successor->is_directory && directory != nullptr &&
           directory->is_listed &&
           2 * ++file_counts[old_path] > directory->DecodeFile()->file_count) {
-        RenameDirectory(old_path, path);
+        if (CanRenameDirectory(old_path, path)) RenameDirectory(old_path, path);
         return;
       }
     }
+  }
+
+  // Excluded entries must stay where they are. A file without a FileOrigin must get one before it
+  // moves, or FileMatcher::IsReplaceable() would take the move for someone else's.
+  bool CanRenameDirectory(const std::string& old_path, const std::string& path) const {
+    for (auto child = destination_.GetEntries().upper_bound(old_path);
+         child != destination_.GetEntries().end() && IsBelow(child->first, old_path); ++child) {
+      const auto& [child_path, entry] = *child;
+      if (entry.file.empty()) continue;
+      if (IsExcluded(child_path, entry, source_) ||
+          IsExcluded(path + child_path.substr(old_path.size()), entry, source_) ||
+          (!entry.is_directory && !matcher_.IsOwnCopy(*entry.DecodeFile()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void RenameDirectory(const std::string& old_path, const std::string& path) {
@@ -192,6 +208,7 @@ class Planner {
     const bool only_locks =
         planned.action == MirrorAction::kUpdate && HasEqualProperties(source_file, *base);
     if (original && !only_locks) CheckReplaceable(path, *original);
+    if (original && planned.base_path != path) ++plan_.trashed_file_count;
     // An uncertain prefix can lead to a replacement.
     if (!only_locks &&
         (planned.base_path != path || !planned.changes_base || !planned.prefix.is_certain)) {
@@ -235,7 +252,10 @@ class Planner {
         return;
       }
       if (renamed_paths_.contains(path)) return;
-      if (!entry.is_directory) CheckReplaceable(path, *entry.DecodeFile());
+      if (!entry.is_directory) {
+        CheckReplaceable(path, *entry.DecodeFile());
+        ++plan_.trashed_file_count;
+      }
       (is_blocking ? plan_.blocking_paths : plan_.deleted_paths).push_back(path);
       changed_directories_.insert(GetParentPath(path));
     });
@@ -306,14 +326,18 @@ bool FileMatcher::HasEqualContent(const FileInfo& source, const FileInfo& destin
   return prefix && prefix->length == source.size && prefix->length == destination.size;
 }
 
-bool FileMatcher::IsReplaceable(const FileInfo& destination) const {
+bool FileMatcher::IsOwnCopy(const FileInfo& destination) const {
   const std::optional<FileOrigin> origin = FileOrigin::FindInFile(destination);
-  if (origin && origin->history_id == source_history_id && origin->IsUnchanged(destination)) {
-    return true;
-  }
+  return origin && origin->history_id == source_history_id && origin->IsUnchanged(destination);
+}
+
+bool FileMatcher::IsReplaceable(const FileInfo& destination) const {
+  if (IsOwnCopy(destination)) return true;
+  // A file can also enter the tree with a directory.
+  const uint64_t change_time_unix_ns =
+      std::max(destination.change_time_unix_ns, destination.ancestor_move_time_unix_ns);
   return reverse_state && destination.version <= reverse_state->source_version &&
-         static_cast<uint64_t>(destination.change_time_unix_ns) <=
-             reverse_state->source_max_change_time_unix_ns;
+         change_time_unix_ns <= reverse_state->source_max_change_time_unix_ns;
 }
 
 bool MirrorPlan::IsEmpty() const {

@@ -24,6 +24,8 @@ struct FileMatcher {
   std::optional<SharedPrefix> FindSharedPrefix(const FileInfo& source,
                                                const FileInfo& destination) const;
   bool HasEqualContent(const FileInfo& source, const FileInfo& destination) const;
+  // True if a mirror from the cluster of the source has written `destination` last.
+  bool IsOwnCopy(const FileInfo& destination) const;
   // True if the source has or has had everything that `destination` holds.
   bool IsReplaceable(const FileInfo& destination) const;
 
@@ -73,6 +75,8 @@ struct MirrorPlan {
   std::deque<std::string> conflicting_paths;
   // Directories with excluded entries, at whose path the source has a file.
   std::deque<std::string> unremovable_paths;
+  // The files that are replaced or deleted.
+  uint64_t trashed_file_count = 0;
 };
 
 // Each tree must know the paths of the other. Applies MirrorPlan::directory_renames to

@@ -151,7 +151,9 @@ class MirrorPass {
                          .exclusion_crc32c = ComputeExclusionCrc32c(options_.excluded_patterns),
                          .deletes_extraneous = options_.delete_extraneous};
     const std::optional<MirrorState> stored = MirrorState::FindInDirectory(destination_.directory);
+    has_known_source_ = FindReverseState(state).has_value();
     if (!stored || stored->source_history_id != source_.history_id) return state;
+    has_known_source_ |= stored->source_directory_id == state.source_directory_id;
     has_current_epoch_ = stored->source_epoch_start_version == source_.epoch_start_version;
     // A mirror in the opposite direction has since returned what the restore had lost.
     const std::optional<MirrorState> reverse_state = FindReverseState(state);
@@ -211,15 +213,26 @@ class MirrorPass {
           "the source has a file where directory %s has excluded entries; nothing was changed",
           AppendPathComponent(destination_.path, plan.unremovable_paths.front())));
     }
-    if (plan.conflicting_paths.empty() || options_.overwrite || options_.is_dry_run) {
-      return absl::OkStatus();
-    }
+    if (options_.overwrite || options_.is_dry_run) return absl::OkStatus();
+    if (plan.conflicting_paths.empty()) return CheckSourceIsSuccessor(plan);
     return absl::FailedPreconditionError(absl::StrFormat(
         "someone else has written %s, which the synchronization would change or delete: "
         "conflict_count=%d. --dry-run lists the conflicts, and --overwrite moves such files to the "
         "trash",
         AppendPathComponent(destination_.path, plan.conflicting_paths.front()),
         plan.conflicting_paths.size()));
+  }
+
+  // A later snapshot of the previous source keeps most files, and a mistyped path does not.
+  absl::Status CheckSourceIsSuccessor(const MirrorPlan& plan) const {
+    if (has_known_source_ || 2 * plan.trashed_file_count <= destination_.directory.file_count) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is a mirror of another directory than %s, and %d of its %d files would be replaced or "
+        "deleted; nothing was changed. --overwrite moves them to the trash",
+        destination_.path, source_.path, plan.trashed_file_count,
+        destination_.directory.file_count));
   }
 
   void ReportPlan(const MirrorPlan& plan, const PartialTree& destination) {
@@ -255,6 +268,8 @@ class MirrorPass {
   MirrorResult& result_;
   // The stored state has the present epoch of the source.
   bool has_current_epoch_ = false;
+  // The two directories have been mirrored to each other before.
+  bool has_known_source_ = false;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <absl/strings/match.h>
 
 #include "client/administration.h"
+#include "client/client_loop.h"
 #include "client/posix_attributes.h"
 #include "client/tree/file_comparison.h"
 #include "common/constants.h"
@@ -20,6 +21,17 @@ namespace {
 constexpr uint64_t kMaxSmallJobBytes = 1 * kMiB;
 constexpr size_t kSmallJobFactor = 8;
 constexpr size_t kMaxThreadCount = 64;
+
+// A frozen cluster answers listings from a state that may have lost files, but refuses this query.
+absl::Status CheckNotFrozen(Client& client, uint64_t directory_id) {
+  proto::QueryRequest request;
+  request.mutable_list_tree_changes()->set_directory_id(directory_id);
+  request.mutable_list_tree_changes()->set_after_version(UINT64_MAX);
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  const absl::Status status =
+      loop.StartOperation(loop.GetCore().SendQuery(std::move(request))).Get().status();
+  return IsRetryable(status) ? AddContext(status, "no local file was deleted") : absl::OkStatus();
+}
 
 }  // namespace
 
@@ -54,6 +66,10 @@ absl::Status PlanExecutor::PlanAndExecute(TreeTransferResult& result) {
   if (options_.is_dry_run) ReportPlan(plan, options_);
   if (options_.is_dry_run || plan.copies.empty()) return CheckNoRestore();
 
+  if (direction_ == Direction::kDownload &&
+      !(plan.early_deletions.empty() && plan.late_deletions.empty())) {
+    RETURN_IF_ERROR(CheckNotFrozen(client_, plan.directories.back().source.file.file_id));
+  }
   if (options_.report_total_bytes) options_.report_total_bytes(plan.total_bytes);
   RETURN_IF_ERROR(PrepareDestination(plan));
   result.has_started = true;

@@ -166,6 +166,42 @@ def test_excluded_entries_are_neither_copied_nor_deleted(mirror):
     mirror.check_equal_trees()
 
 
+@pytest.mark.parametrize("pattern", ["/project/notes.tmp", "*.tmp"])
+def test_excluded_entry_stays_when_its_directory_is_renamed(mirror, pattern):
+    mirror.write_source_files({f"project/{name}": b"1" for name in ("1", "2", "3", "notes.tmp")})
+    mirror.run_sync("--delete")
+    mirror.change_source("rm", "./project/notes.tmp")
+    mirror.change_source("mv", "./project", "./archive")
+
+    assert mirror.run_sync("--delete", f"--exclude={pattern}")["copied_bytes"] == 0
+    assert mirror.destination.list_names(f"{mirror.destination_path}/project") == ["notes.tmp"]
+
+
+def test_other_source_displaces_the_files_only_with_overwrite(mirror):
+    mirror.write_source_files({"right/1": b"1", "right/2": b"2", "wrong/3": b"3"})
+    right, wrong = (Mirror(mirror.source, f"{mirror.source_path}/{name}", mirror.destination,
+                           mirror.destination_path) for name in ("right", "wrong"))
+    right.run_sync("--delete")
+
+    assert "mirror of another directory" in wrong.get_error("--delete")
+    right.check_equal_trees()
+    wrong.run_sync("--delete", "--overwrite")
+    wrong.check_equal_trees()
+
+
+@pytest.mark.parametrize("change", [
+    ("mv", "./incoming/reel", "./reel"), ("undelete", "./reel"),
+    ("snapshot", "./incoming/reel", "./reel")])
+def test_failback_stops_at_a_directory_that_entered_after_the_last_run(mirror, change):
+    options = "--delete", "--exclude=/incoming"
+    mirror.write_source_files({"incoming/reel/take": b"only copy", "reel/take": b"only copy"})
+    mirror.change_source("rm", "-r", "./reel")
+    mirror.run_sync(*options)
+    mirror.change_source(*change)
+
+    assert "someone else has written" in mirror.get_reverse_mirror().get_error(*options)
+
+
 def test_delete_also_applies_to_what_earlier_runs_have_kept(mirror):
     mirror.write_source_files({"a": b"1", "b": b"2"})
     mirror.run_sync()

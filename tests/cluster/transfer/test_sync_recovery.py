@@ -63,10 +63,11 @@ def test_failover_and_failback_of_the_manual(mirror, tmp_path, monkeypatch):
     assert re.findall("conflict +(.*)", run_block(compare)[0]) == ["late"]
     assert "someone else has written /video/late" in failback.get_error("--delete")
     assert failback.list_changes("--delete") == [
-        "conflict late", "rename directory/ -> archive/", "append appended", "replace late",
-        "rename renamed -> moved", "create new", "replace replaced", "delete deleted"]
+        "conflict late", "create archive/", "append appended",
+        "rename directory/inner -> archive/inner", "replace late", "rename renamed -> moved",
+        "create new", "replace replaced", "delete deleted", "delete directory/"]
     run_block(fail_back)
-    failback.change_source("append", "-", "./same", stdin=b"last")
+    failback.change_source("append", "-", "./archive/inner", stdin=b"last")
     assert [output.split(": ")[1] for output in run_block(resume)] == [
         "append 1; 4B copied\n", "no changes; 0B copied\n"]
 
