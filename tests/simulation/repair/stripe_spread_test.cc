@@ -20,7 +20,14 @@ class StripeSpreadTest : public ParityTest {
     }));
   }
 
-  // Counts the good replicas whose live server has another member of their stripe.
+  void CancelDrain(const std::string& target) {
+    proto::DrainRequest request;
+    request.set_target(target);
+    request.set_is_cancellation(true);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+  }
+
+  // Counts the replicas whose live server has another member of their stripe.
   size_t CountOverlaps() {
     std::set<const Stripe*> stripes;
     for (const ChunkId chunk_id : ListChunkIds())
@@ -84,15 +91,41 @@ TEST_F(StripeSpreadTest, StripesOfASmallerClusterAreSpreadAfterItsGrowth) {
   EXPECT_TRUE(WaitForTolerance(3));
 
   for (size_t rack = 5; rack < options_.rack_count; ++rack) {
-    proto::DrainRequest request;
-    request.set_target(SimulatedCluster::GetRackName(rack));
-    request.set_is_cancellation(true);
-    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+    CancelDrain(SimulatedCluster::GetRackName(rack));
   }
 
   EXPECT_TRUE(WaitForTolerance(8));
   EXPECT_EQ(CountOverlaps(), 0);
   ExpectContent();
+}
+
+TEST_F(StripeSpreadTest, RebalancingOfASmallClusterNeverPutsThreeMembersOnThreeServers) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 3;
+  StartCluster(0);
+  ASSERT_OK(Drain(SimulatedCluster::GetRackName(3)));
+  GetWorld().RunFor(5s);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(228 * kMiB));
+  ASSERT_OK(Purge("/data/file"));
+  ASSERT_OK(WriteFile("/data/file"));
+  ASSERT_TRUE(WaitForParity());
+  const std::vector<ChunkId> chunk_ids = ListChunkIds();
+
+  CancelDrain(SimulatedCluster::GetRackName(3));
+
+  int max_member_count = 0;
+  ASSERT_TRUE(WaitUntil([&] {
+    std::map<std::pair<const Stripe*, std::set<ServerNode*>>, int> member_counts;
+    for (const ChunkId chunk_id : chunk_ids) {
+      const Nodes nodes = ListHolders(chunk_id);
+      if (nodes.size() > kReplicaCount) continue;
+      const Stripe* stripe = GetState().GetStripes().FindCommittedStripe(chunk_id);
+      max_member_count =
+          std::max(max_member_count, ++member_counts[{stripe, {nodes.begin(), nodes.end()}}]);
+    }
+    return ListReplicas(SelectNodes("chunkserver3-")).size() > 100;
+  }));
+  EXPECT_EQ(max_member_count, 2);
 }
 
 }  // namespace

@@ -184,6 +184,7 @@ Task<size_t> Rebalancer::ContinueMigration(DiskIndex destination) {
         spreads_.KeepsSpread(chunk_id, migration.kept_disks, destination)) {
       CountMove(move, chunks.FindChunk(chunk_id)->length);
       tracker_.RequestMove(chunk_id, move);
+      spreads_.RecordCopy(chunk_id, destination);
       ++move_count;
     }
     if (++visited_slot_count_ % kSlotsPerSlice == 0) co_await context_.EndSlice();

@@ -17,7 +17,7 @@ namespace rackfs {
 class Rebalancer {
  public:
   Rebalancer(LeaderContext& context, const PlacementPolicy& placement, const RepairQueue& queue,
-             const StripeSpreadTracker& spreads, RedundancyTracker& tracker)
+             StripeSpreadTracker& spreads, RedundancyTracker& tracker)
       : context_(context),
         placement_(placement),
         queue_(queue),
@@ -64,7 +64,7 @@ class Rebalancer {
   LeaderContext& context_;
   const PlacementPolicy& placement_;
   const RepairQueue& queue_;
-  const StripeSpreadTracker& spreads_;
+  StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   ZoneSpreader zone_spreader_;
   StripeSpreader stripe_spreader_;

@@ -30,7 +30,12 @@ Task<> StripeSpreadTracker::Run() {
 }
 
 void StripeSpreadTracker::RecordChunkChange(ChunkId chunk_id, bool has_running_task) {
-  if (!has_running_task) copy_destinations_.erase(chunk_id);
+  if (const auto copy = copy_destinations_.find(chunk_id);
+      copy != copy_destinations_.end() &&
+      (!has_running_task ||
+       context_.GetChunks().FindReplica(chunk_id, copy->second) == ReplicaState::kGood)) {
+    copy_destinations_.erase(copy);
+  }
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   if (stripe == nullptr) return;
   // The commit of a stripe changes its last member, and the status must not overrate it meanwhile.

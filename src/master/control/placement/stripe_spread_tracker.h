@@ -23,7 +23,7 @@ class StripeSpreadTracker final : public DestinationAdvisor {
   // disk with replicas. Returns after the end of the term.
   Task<> Run();
 
-  // `has_running_task` may be true by mistake.
+  // `has_running_task` may also be true for an existing chunk that has none.
   void RecordChunkChange(ChunkId chunk_id, bool has_running_task);
 
   DiskList FindConflicts(ChunkId chunk_id, const DiskList& kept_disks,

@@ -23,7 +23,10 @@ Task<> ZoneSpreader::RequestMoves(size_t max_move_count) {
     next_slot_ = (slot + 1) % slot_count;
     if (context_.GetChunks().IsSlotUsed(slot)) {
       const ChunkId chunk_id = context_.GetChunks().GetChunkId(slot);
-      if (const auto move = FindMove(chunk_id)) tracker_.RequestMove(chunk_id, *move);
+      if (const auto move = FindMove(chunk_id)) {
+        tracker_.RequestMove(chunk_id, *move);
+        spreads_.RecordCopy(chunk_id, move->destination);
+      }
     }
     if (count % kSlotsPerSlice == 0 && !co_await context_.EndSlice()) break;
   }

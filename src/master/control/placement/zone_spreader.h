@@ -14,7 +14,7 @@ namespace rackfs {
 class ZoneSpreader {
  public:
   ZoneSpreader(LeaderContext& context, const PlacementPolicy& placement,
-               const StripeSpreadTracker& spreads, RedundancyTracker& tracker)
+               StripeSpreadTracker& spreads, RedundancyTracker& tracker)
       : context_(context), placement_(placement), spreads_(spreads), tracker_(tracker) {}
 
   // Continues the scan for a bounded number of chunks, or until `max_move_count` moves are pending.
@@ -25,7 +25,7 @@ class ZoneSpreader {
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;
-  const StripeSpreadTracker& spreads_;
+  StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   std::optional<ChunkSlot> next_slot_;
 };
