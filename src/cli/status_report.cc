@@ -347,6 +347,11 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
     if (const std::string text = FormatParityPromise(status.parity()); !text.empty())
       add_line("", text);
   }
+  if (status.has_is_spread_over_zones()) {
+    add_line("Zones", status.is_spread_over_zones()
+                          ? "every chunk is in as many zones as are writable, up to three"
+                          : "replicas are being checked and moved; some may still share a zone");
+  }
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   for (int index = 0; index < status.blocked_deletions_size(); ++index) {

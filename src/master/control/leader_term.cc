@@ -132,6 +132,9 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
     status.mutable_parity()->set_tolerated_server_failures(CountToleratedServerFailures(*spread));
   }
+  if (context_.GetCatalog().GetZoneCount() > 0) {
+    status.set_is_spread_over_zones(rebalancer_.GetZoneSpreader().IsSpreadComplete());
+  }
 
   proto::ClusterStatus::Repair& repair = *status.mutable_repair();
   repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +

@@ -31,6 +31,7 @@ def test_reads_and_writes_continue_while_a_zone_is_down(cluster):
 
     wait_until(lambda: count_min_zones(cluster, "/new") == 3)
     assert cluster.read_file("/new") == new_content
+    wait_until(lambda: b"every chunk is in as many zones" in cluster.run_command("status"))
 
 
 def test_large_files_are_readable_while_three_of_ten_racks_are_down(cluster):

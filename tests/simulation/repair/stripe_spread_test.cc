@@ -99,13 +99,13 @@ TEST_F(StripeSpreadTest, StripesOfASmallerClusterAreSpreadAfterItsGrowth) {
   ExpectContent();
 }
 
-TEST_F(StripeSpreadTest, RebalancingOfASmallClusterNeverPutsThreeMembersOnThreeServers) {
-  options_.rack_count = 4;
+TEST_F(StripeSpreadTest, RebalancingOfASmallClusterNeverPutsTwoMembersOnOneServerSet) {
+  options_.rack_count = 5;
   options_.chunkservers_per_rack = 3;
   StartCluster(0);
   ASSERT_OK(Drain(SimulatedCluster::GetRackName(3)));
   GetWorld().RunFor(5s);
-  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(228 * kMiB));
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(260 * kMiB));
   ASSERT_OK(Purge("/data/file"));
   ASSERT_OK(WriteFile("/data/file"));
   ASSERT_TRUE(WaitForParity());
@@ -123,9 +123,9 @@ TEST_F(StripeSpreadTest, RebalancingOfASmallClusterNeverPutsThreeMembersOnThreeS
       max_member_count =
           std::max(max_member_count, ++member_counts[{stripe, {nodes.begin(), nodes.end()}}]);
     }
-    return ListReplicas(SelectNodes("chunkserver3-")).size() > 100;
+    return ListReplicas(SelectNodes("chunkserver3-")).size() > 90;
   }));
-  EXPECT_EQ(max_member_count, 2);
+  EXPECT_EQ(max_member_count, 1);
 }
 
 }  // namespace

@@ -143,7 +143,8 @@ TEST_F(ZoneTest, RaiseToLevel4SpreadsExistingChunks) {
   ASSERT_OK(Administer([](auto& request) {
     request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel4);
   }));
-  GetWorld().RunFor(1min);
+  EXPECT_TRUE(
+      WaitForStatus([](const auto& status) { return status.is_spread_over_zones(); }, 1min));
   EXPECT_EQ(CountMinZones(), 3);
   ExpectFullRedundancy();
 }

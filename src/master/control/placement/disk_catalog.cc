@@ -37,9 +37,12 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
 
   const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full ||
                            stored_view.is_slow != view.is_slow;
+  const bool has_new_zone = stored_view.zone != view.zone;
+  const size_t writable_zone_count = writable_zones_.size();
   if (has_changed) IndexDisk(index, -1);
   stored_view = view;
   if (has_changed) IndexDisk(index, 1);
+  if (has_new_zone || writable_zones_.size() != writable_zone_count) ++zone_version_;
 }
 
 bool DiskCatalog::HasDestination(std::span<const DiskIndex> kept_disks) const {

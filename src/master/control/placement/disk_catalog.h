@@ -149,6 +149,9 @@ class DiskCatalog {
   size_t GetZoneInServiceCount() const { return zones_in_service_.size(); }
   size_t GetZoneWithSpaceCount() const { return zones_with_space_.size(); }
 
+  // Changes whenever the writable zones or the zone of a disk change.
+  uint64_t GetZoneVersion() const { return zone_version_; }
+
   // The largest capacity, but at most four times the mean.
   uint64_t GetReferenceCapacity() const;
 
@@ -185,6 +188,7 @@ class DiskCatalog {
   uint64_t total_capacity_bytes_ = 0;
   uint64_t max_capacity_bytes_ = 0;
   uint64_t version_ = 1;
+  uint64_t zone_version_ = 1;
 };
 
 }  // namespace rackfs

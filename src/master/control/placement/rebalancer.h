@@ -28,6 +28,8 @@ class Rebalancer {
 
   Task<> Run();
 
+  const ZoneSpreader& GetZoneSpreader() const { return zone_spreader_; }
+
  private:
   struct Balance {
     // The stored bytes minus the share, counting the requested moves as complete.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace rackfs {
 namespace {
@@ -21,7 +22,16 @@ Task<> ZoneSpreader::RequestMoves(size_t max_move_count) {
        ++count) {
     const ChunkSlot slot = *next_slot_;
     next_slot_ = (slot + 1) % slot_count;
-    if (context_.GetChunks().IsSlotUsed(slot)) {
+    const uint64_t zone_version = context_.GetCatalog().GetZoneVersion();
+    const bool needs_move =
+        context_.GetChunks().IsSlotUsed(slot) && NeedsMove(context_.GetChunks().GetChunkId(slot));
+    if (std::exchange(zone_version_, zone_version) != zone_version || needs_move) {
+      spread_slot_count_ = 0;
+      is_spread_complete_ = false;
+    } else if (++spread_slot_count_ >= slot_count) {
+      is_spread_complete_ = true;
+    }
+    if (needs_move) {
       const ChunkId chunk_id = context_.GetChunks().GetChunkId(slot);
       if (const auto move = FindMove(chunk_id)) {
         tracker_.RequestMove(chunk_id, *move);
@@ -32,17 +42,31 @@ Task<> ZoneSpreader::RequestMoves(size_t max_move_count) {
   }
 }
 
-std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
-  const DiskCatalog& catalog = context_.GetCatalog();
+bool ZoneSpreader::IsSpreadComplete() const {
+  return context_.GetChunks().GetChunkCount() == 0 ||
+         (is_spread_complete_ && zone_version_ == context_.GetCatalog().GetZoneVersion());
+}
+
+bool ZoneSpreader::NeedsMove(ChunkId chunk_id) const {
+  const CopySpread spread = context_.GetCatalog().GetSpread(ListDisks(chunk_id));
+  return !kStandardRedundancy.HasEnoughRacks(spread.GetZoneCount()) &&
+         context_.GetCatalog().HasUnusedZone(spread);
+}
+
+DiskList ZoneSpreader::ListDisks(ChunkId chunk_id) const {
   DiskList disks;
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     disks.push_back(DiskIndex{replica.disk_index});
   }
-  const CopySpread spread = catalog.GetSpread(disks);
-  if (!spread.SharesZone() || !catalog.HasUnusedZone(spread) ||
-      !context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkOrdinary(chunk_id)) {
+  return disks;
+}
+
+std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
+  if (!context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkOrdinary(chunk_id))
     return std::nullopt;
-  }
+  const DiskCatalog& catalog = context_.GetCatalog();
+  DiskList disks = ListDisks(chunk_id);
+  const CopySpread spread = catalog.GetSpread(disks);
 
   // The source is the fullest disk whose zone has another replica.
   std::ranges::sort(disks, std::greater(),

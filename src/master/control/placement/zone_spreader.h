@@ -20,7 +20,13 @@ class ZoneSpreader {
   // Continues the scan for a bounded number of chunks, or until `max_move_count` moves are pending.
   Task<> RequestMoves(size_t max_move_count);
 
+  // True if a whole cycle since the last change of the zones has found no such chunk.
+  bool IsSpreadComplete() const;
+
  private:
+  bool NeedsMove(ChunkId chunk_id) const;
+  DiskList ListDisks(ChunkId chunk_id) const;
+  // Requires NeedsMove().
   std::optional<ReplicaMove> FindMove(ChunkId chunk_id) const;
 
   LeaderContext& context_;
@@ -28,6 +34,10 @@ class ZoneSpreader {
   StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   std::optional<ChunkSlot> next_slot_;
+  // The consecutive slots without such a chunk that were scanned under `zone_version_`.
+  size_t spread_slot_count_ = 0;
+  uint64_t zone_version_ = 0;
+  bool is_spread_complete_ = false;
 };
 
 }  // namespace rackfs
