@@ -2,20 +2,18 @@
 
 #include <array>
 #include <charconv>
-#include <span>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
 #include "common/crc32c.h"
+#include "protocol/mirror_attribute_keys.h"
 
 namespace rackfs::mirror {
 namespace {
 
 constexpr std::string_view kMirrorPrefix = "mirror.";
-constexpr const char* kOriginAttribute = "mirror.origin";
-constexpr const char* kStateAttribute = "mirror.state";
 
 constexpr std::array kOriginFields = {&FileOrigin::history_id,     &FileOrigin::file_id,
                                       &FileOrigin::version,        &FileOrigin::rewrite_version,
@@ -35,6 +33,7 @@ constexpr std::array kStateFields = {&MirrorState::source_history_id,
 template <typename Record, size_t FieldCount>
 std::string EncodeRecord(const Record& record,
                          const std::array<uint64_t Record::*, FieldCount>& fields) {
+  static_assert(1 + FieldCount * 17 <= kMaxMirrorAttributeBytes);
   std::string value = "1";
   for (const auto field : fields) absl::StrAppend(&value, " ", absl::Hex(record.*field));
   return value;
@@ -82,7 +81,7 @@ uint32_t ComputePropertyCrc32c(int64_t modification_time_unix_ns, const Attribut
 }  // namespace
 
 std::optional<FileOrigin> FileOrigin::FindInFile(const FileInfo& file) {
-  const std::optional<FileOrigin> origin = FindRecord(file, kOriginAttribute, kOriginFields);
+  const std::optional<FileOrigin> origin = FindRecord(file, kMirrorOriginAttribute, kOriginFields);
   // A write either extends the file or changes `rewrite_version`.
   if (origin && origin->own_rewrite_version == file.rewrite_version && origin->size <= file.size) {
     return origin;
@@ -97,11 +96,11 @@ bool FileOrigin::IsUnchanged(const FileInfo& file) const {
 }
 
 std::optional<MirrorState> MirrorState::FindInDirectory(const FileInfo& directory) {
-  return FindRecord(directory, kStateAttribute, kStateFields);
+  return FindRecord(directory, kMirrorStateAttribute, kStateFields);
 }
 
 Attributes MirrorState::EncodeAttribute() const {
-  return {{kStateAttribute, EncodeRecord(*this, kStateFields)}};
+  return {{kMirrorStateAttribute, EncodeRecord(*this, kStateFields)}};
 }
 
 Attributes SelectMirroredAttributes(const FileInfo& source) {
@@ -131,7 +130,7 @@ FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source
       source.size,
       destination.rewrite_version,
       ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes)};
-  update.set_attributes[kOriginAttribute] = EncodeRecord(origin, kOriginFields);
+  update.set_attributes[kMirrorOriginAttribute] = EncodeRecord(origin, kOriginFields);
   return update;
 }
 

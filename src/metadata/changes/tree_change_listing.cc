@@ -43,7 +43,7 @@ class PageBuilder {
       // The tree may have been changed while it belonged to another team or to the trash.
       if (is_link && inodes_[*slot].IsDirectory() && ContainsRoot(*slot)) ReplaceRoot();
     } else if (change.kind == ChangeHistory::Kind::kUnlinked) {
-      AddEntry(*path, *slot, /*is_replaced=*/false);
+      AddEntry(*path, slot, /*is_replaced=*/false);
       AddEntry(AppendName(*path, *change.name), inodes_.GetEntries().FindChild(*slot, *change.name),
                /*is_replaced=*/true);
     } else {
@@ -52,7 +52,7 @@ class PageBuilder {
         AddEntry(separator_index == std::string::npos ? "" : path->substr(0, separator_index),
                  inodes_[*slot].parent, /*is_replaced=*/false);
       }
-      AddEntry(*path, *slot, is_link);
+      AddEntry(*path, slot, is_link);
     }
   }
 

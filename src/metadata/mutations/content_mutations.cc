@@ -246,7 +246,7 @@ absl::Status Mutation::Truncate(const proto::Truncate& request) {
   EncodedAttributes attributes;
   if (!request.set_attributes().empty()) {
     ASSIGN_OR_RETURN(attributes,
-                     EncodeAttributes(request.set_attributes(),
+                     EncodeAttributes(tables_, request.set_attributes(),
                                       tables_.inodes[file.slot].extras.GetAttributes()));
   }
 
@@ -285,10 +285,10 @@ absl::Status Mutation::AppendStagingFile(const proto::AppendStagingFile& request
   RETURN_IF_ERROR(tables_.teams.CheckQuota(
       file.team_id, GetGrowthCharge(tables_.inodes[file.slot], plan.size).active - staged.active,
       -staged.trashed));
-  ASSIGN_OR_RETURN(
-      EncodedAttributes attributes,
-      EncodeAttributes(request.set_attributes(), tables_.inodes[file.slot].extras.GetAttributes(),
-                       request.removed_attribute_keys()));
+  ASSIGN_OR_RETURN(EncodedAttributes attributes,
+                   EncodeAttributes(tables_, request.set_attributes(),
+                                    tables_.inodes[file.slot].extras.GetAttributes(),
+                                    request.removed_attribute_keys()));
 
   ReplaceContent(file.slot, plan, /*is_rewrite=*/false);
   tree_.ReleaseInode(staging_file.slot);
@@ -451,7 +451,7 @@ absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
     return MakeLockedError(file.slot, DescribeFile(request.file()));
   }
   ASSIGN_OR_RETURN(EncodedAttributes attributes,
-                   EncodeAttributes(request.set_attributes(), inode.extras.GetAttributes(),
+                   EncodeAttributes(tables_, request.set_attributes(), inode.extras.GetAttributes(),
                                     request.removed_attribute_keys()));
   if (inode.IsDirectory() && file.state == InodeState::kLinked) {
     RETURN_IF_ERROR(AdmitDirectoryUpdate(file.slot, request));

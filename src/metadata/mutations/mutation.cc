@@ -213,7 +213,7 @@ absl::StatusOr<Mutation::Publication> Mutation::PlanPublication(
   ASSIGN_OR_RETURN(publication.destination,
                    PlanDestination(std::move(path), std::nullopt, options.overwrite(),
                                    options.create_parents()));
-  ASSIGN_OR_RETURN(publication.attributes, EncodeAttributes(options.attributes()));
+  ASSIGN_OR_RETURN(publication.attributes, EncodeAttributes(tables_, options.attributes()));
   publication.modification_time_unix_ns = options.has_modification_time_unix_ns()
                                               ? options.modification_time_unix_ns()
                                               : tree_.GetTimeUnixNs();

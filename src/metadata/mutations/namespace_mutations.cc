@@ -17,7 +17,8 @@ bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
                     path.components.begin());
 }
 
-absl::StatusOr<EncodedAttributes> MergeAttributes(const EncodedAttributes& current,
+absl::StatusOr<EncodedAttributes> MergeAttributes(const Tables& tables,
+                                                  const EncodedAttributes& current,
                                                   const proto::CreateDirectory& request) {
   const std::string& prefix = request.replaced_attribute_prefix();
   proto::FileInfo directory;
@@ -26,7 +27,7 @@ absl::StatusOr<EncodedAttributes> MergeAttributes(const EncodedAttributes& curre
   for (const proto::Attribute& attribute : directory.attributes()) {
     if (attribute.key().starts_with(prefix)) *removed_keys.Add() = attribute.key();
   }
-  return EncodeAttributes(request.attributes(), current, removed_keys);
+  return EncodeAttributes(tables, request.attributes(), current, removed_keys);
 }
 
 }  // namespace
@@ -53,8 +54,9 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
   }
   if (request.create_parents() && path.IsPresent() && tables_.inodes[path.slot].IsDirectory()) {
     if (!request.attributes().empty()) {
-      ASSIGN_OR_RETURN(EncodedAttributes merged_attributes,
-                       MergeAttributes(tables_.inodes[path.slot].extras.GetAttributes(), request));
+      ASSIGN_OR_RETURN(
+          EncodedAttributes merged_attributes,
+          MergeAttributes(tables_, tables_.inodes[path.slot].extras.GetAttributes(), request));
       RecordAttributeChange(path);
       tree_.SetAttributes(path.slot, merged_attributes);
     }
@@ -65,7 +67,7 @@ absl::Status Mutation::CreateDirectory(const proto::CreateDirectory& request) {
                    PlanDestination(std::move(path), std::nullopt, /*overwrite=*/false,
                                    request.create_parents()));
   RETURN_IF_ERROR(CheckQuota(destination, {.directory_count = 1}));
-  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
+  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(tables_, request.attributes()));
   const InodeSlot slot = tree_.CreateDirectory();
   if (!attributes.empty()) {
     RecordAttributeChange(destination.path);

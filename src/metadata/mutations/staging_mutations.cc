@@ -49,7 +49,7 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
   }
 
   if (request.key().empty()) RETURN_IF_ERROR(CheckSessionStagingCount());
-  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(request.attributes()));
+  ASSIGN_OR_RETURN(EncodedAttributes attributes, EncodeAttributes(tables_, request.attributes()));
   const TeamId team_id = publication.destination.path.team_id;
   const StagingRole role = GetStagingRole(tables_, request, publication.destination.path);
   RETURN_IF_ERROR(role == StagingRole::kFile ? tables_.teams.CheckQuota(team_id, {.file_count = 1})

@@ -8,6 +8,7 @@
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/namespace/replacement_time.h"
+#include "protocol/mirror_attribute_keys.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -32,7 +33,7 @@ int64_t GetAncestorMoveTimeUnixNs(const InodeTable& inodes, InodeSlot slot) {
 }  // namespace
 
 absl::StatusOr<EncodedAttributes> EncodeAttributes(
-    const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
+    const Tables& tables, const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
     const EncodedAttributes& current,
     const google::protobuf::RepeatedPtrField<std::string>& removed_keys) {
   if (added.empty() && removed_keys.empty()) return current;
@@ -41,7 +42,16 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
     return absl::InvalidArgumentError(
         absl::StrFormat("attribute count is %d, the limit is %d", count, kMaxAttributeCount));
   };
-  RETURN_IF_ERROR(check_count(std::max(added.size(), removed_keys.size())));
+  const auto is_counted = [&](std::string_view key, std::string_view value) {
+    return (key != kMirrorOriginAttribute && key != kMirrorStateAttribute) ||
+           value.size() > kMaxMirrorAttributeBytes ||
+           !tables.cluster.HasFeatureLevel(kFeatureLevel4);
+  };
+  const ptrdiff_t added_count = std::ranges::count_if(
+      added, [&](const auto& attribute) { return is_counted(attribute.key(), attribute.value()); });
+  // Repetitions of the two keys count.
+  RETURN_IF_ERROR(
+      check_count(std::max<ptrdiff_t>({added_count, added.size() - 2, removed_keys.size()})));
 
   proto::FileInfo old_info;
   RACKFS_CHECK(old_info.ParseFromString(current));
@@ -52,10 +62,15 @@ absl::StatusOr<EncodedAttributes> EncodeAttributes(
   for (const std::string& key : removed_keys) values.erase(key);
   for (const proto::Attribute& attribute : added) values[attribute.key()] = attribute.value();
 
-  RETURN_IF_ERROR(check_count(values.size()));
-  if (values.contains("")) return absl::InvalidArgumentError("an attribute key is empty");
+  size_t attribute_count = 0;
   size_t byte_count = 0;
-  for (const auto& [key, value] : values) byte_count += key.size() + value.size();
+  for (const auto& [key, value] : values) {
+    if (!is_counted(key, value)) continue;
+    ++attribute_count;
+    byte_count += key.size() + value.size();
+  }
+  RETURN_IF_ERROR(check_count(attribute_count));
+  if (values.contains("")) return absl::InvalidArgumentError("an attribute key is empty");
   if (byte_count > kMaxAttributeBytes) {
     return absl::InvalidArgumentError(absl::StrFormat("attribute size is %d bytes, the limit is %d",
                                                       byte_count, kMaxAttributeBytes));

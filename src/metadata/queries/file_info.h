@@ -18,7 +18,7 @@ using EncodedAttributes = std::string;
 // Returns `current` without `removed_keys` and with `added`, of which the last value of a key wins.
 // Returns InvalidArgument for an empty key or a result above the limits.
 absl::StatusOr<EncodedAttributes> EncodeAttributes(
-    const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
+    const Tables& tables, const google::protobuf::RepeatedPtrField<proto::Attribute>& added,
     const EncodedAttributes& current = {},
     const google::protobuf::RepeatedPtrField<std::string>& removed_keys = {});
 

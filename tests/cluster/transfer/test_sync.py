@@ -66,6 +66,19 @@ def test_first_run_copies_all_properties(mirror, tmp_path):
     assert mirror.destination.get_report("uploads", "list") == []
 
 
+def test_entries_at_the_limits_of_attributes_are_mirrored(mirror):
+    mirror.write_source_files({"file": b"1"})
+    for path in ("./", "./file"):
+        mirror.change_source("attributes", path,
+                             *(f"--set={index:03}={'x' * 29}" for index in range(256)))
+    assert "the limit is 256" in mirror.source.get_error(
+        "attributes", f"{mirror.source_path}/file", "--set=mirror.origin=" + "x" * 200)
+    for _ in range(2):
+        mirror.run_sync()
+        mirror.check_equal_trees()
+        mirror.change_source("append", "-", "./file", stdin=b"2")
+
+
 def test_s3_metadata_is_served_only_while_the_source_serves_it(mirror, s3, bucket):
     for key in ("intact", "rewritten"):
         s3.put_object(Bucket=bucket, Key=key, Body=b"content", ContentType="text/plain",
