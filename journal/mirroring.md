@@ -73,11 +73,14 @@ a few milliseconds later.
 ## State
 
 - **A database at the mirror's host** can disagree with the destination after a kill or a restore, and ties the mirror to a host.
-- **Attributes at the destination.** Chosen. `mirror.origin` is published with the file and costs about 70 bytes there. `mirror.state` has a version of each tree, with the
+- **Attributes at the destination.** Chosen. `mirror.origin` is published with the file and costs about 80 bytes there. `mirror.state` has a version of each tree, with the
   invariant that a path which has changed in neither since is equal. A kill, a restore of the destination, two concurrent runs and a foreign deletion all only add changed
   paths, so there is no lock and no journal.
 
 Directories have no origin, because the S3 gateway prunes only directories without attributes. A renamed directory is inferred from the majority of its files.
+
+A snapshot inherits the origin, so at first `--delete` took a user's snapshot inside the destination for its own. The origin now has a checksum of the parent's id and the name. One of the
+path would not survive a directory rename, and a comparison with the time of the last run cannot tell a killed run from a user.
 
 A failback finds files without an origin at the first site. Their versions come from the counter of which the second site's state holds a value, so a higher one is a change
 that was never mirrored. Any restore of the source stops the mirror, also one that has lost nothing, since the masters do not know where their lost history ended.

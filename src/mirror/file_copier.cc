@@ -10,13 +10,22 @@
 #include "client/transfer/blocking_executor.h"
 #include "client/write/small_file_writer.h"
 #include "common/status.h"
-#include "mirror/mirror_attributes.h"
 
 namespace rackfs::mirror {
 namespace {
 
 // Each pass after the first replaces the ranges that were lost during the previous one.
 constexpr int kMaxPassCount = 3;
+
+PublishOptions MakeTarget(const FileLocation& location, const std::optional<FileInfo>& original) {
+  PublishOptions target = {.path = MakeRelativePath(location.directory_id, location.name)};
+  if (original) {
+    target.overwrite = true;
+    target.expected_file_id = original->file_id;
+    target.expected_version = original->version;
+  }
+  return target;
+}
 
 absl::StatusOr<FileInfo> AppendStagingFile(Client& client, const FileInfo& file,
                                            const FileInfo& staging_file, const FileUpdate& update) {
@@ -38,12 +47,14 @@ absl::StatusOr<FileInfo> AppendStagingFile(Client& client, const FileInfo& file,
 
 }  // namespace
 
-absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std::string& path,
+absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const FileLocation& location,
+                                                 const FileLocation& final_location,
                                                  const std::optional<FileInfo>& original,
                                                  const std::optional<Base>& base,
                                                  const TransferOptions& options) {
-  PublishOptions target = MakeTarget(path, original);
-  target.attributes = MakePropertyUpdate(source_history_id_, file, {}).set_attributes;
+  PublishOptions target = MakeTarget(location, original);
+  target.attributes =
+      MakeFileUpdate(source_history_id_, file, {}, location, final_location).set_attributes;
   target.modification_time_unix_ns = file.modification_time_unix_ns;
   const uint64_t offset = base ? base->length : 0;
   std::vector<ConcatenationSource> sources;
@@ -67,11 +78,13 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
   });
 }
 
-absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const std::string& path,
+absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const FileLocation& location,
+                                                const FileLocation& final_location,
                                                 const FileInfo& original,
                                                 const TransferOptions& options) {
   // After another write, the FileOrigin in this update does not match the file.
-  const FileUpdate update = MakePropertyUpdate(source_history_id_, file, original);
+  const FileUpdate update =
+      MakeFileUpdate(source_history_id_, file, original, location, final_location);
   if (original.size == file.size) {
     return client_.UpdateFile(FileReference::FromId(original.file_id), update).Get();
   }
@@ -80,7 +93,7 @@ absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const std:
   Transfer transfer = {file, {original.size, file.size - original.size}, context};
   ASSIGN_OR_RETURN(std::vector<FileRange> holes, source_.ListHoles(file, transfer.range));
   return CopyThroughStagingFile(
-      transfer, std::move(holes), MakeTarget(path, original),
+      transfer, std::move(holes), MakeTarget(location, original),
       [&](const FileInfo& staged) { return AppendStagingFile(client_, original, staged, update); });
 }
 
@@ -169,17 +182,6 @@ absl::StatusOr<FileInfo> FileCopier::CopyInOneCall(Transfer& transfer,
   RETURN_IF_ERROR(transfer.state.RecordProgress(transfer.range.length));
   copied_bytes_ += transfer.range.length;
   return client_.WriteFile(target, Buffer::Concatenate(parts)).Get();
-}
-
-PublishOptions FileCopier::MakeTarget(const std::string& path,
-                                      const std::optional<FileInfo>& original) const {
-  PublishOptions target = {.path = destination_.GetRequestPath(path)};
-  if (original) {
-    target.overwrite = true;
-    target.expected_file_id = original->file_id;
-    target.expected_version = original->version;
-  }
-  return target;
 }
 
 std::string FileCopier::GetStagingKeyPrefix() const {

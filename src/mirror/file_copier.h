@@ -9,6 +9,7 @@
 
 #include "client/transfer/transfer_state.h"
 #include "mirror/held_tree.h"
+#include "mirror/mirror_attributes.h"
 
 namespace rackfs::mirror {
 
@@ -27,14 +28,17 @@ class FileCopier {
     uint64_t length = 0;
   };
 
-  // Publishes a copy of `file` at `path`, which must still have `original`, or nothing.
-  absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const std::string& path,
+  // Publishes a copy of `file` at `location`, which must still have `original`, or nothing. The
+  // caller then renames it if `final_location` differs.
+  absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const FileLocation& location,
+                                       const FileLocation& final_location,
                                        const std::optional<FileInfo>& original,
                                        const std::optional<Base>& base,
                                        const TransferOptions& options);
-  // Appends the rest of `file`, if any, to its prefix `original` at `path`.
-  absl::StatusOr<FileInfo> UpdateCopy(const FileInfo& file, const std::string& path,
-                                      const FileInfo& original, const TransferOptions& options);
+  // Appends the rest of `file`, if any, to its prefix `original`.
+  absl::StatusOr<FileInfo> UpdateCopy(const FileInfo& file, const FileLocation& location,
+                                      const FileLocation& final_location, const FileInfo& original,
+                                      const TransferOptions& options);
 
   // Discards what interrupted copies into the destination have staged.
   absl::Status DiscardPartialCopies() const;
@@ -61,7 +65,6 @@ class FileCopier {
   absl::StatusOr<FileInfo> CopyToWriter(Transfer& transfer, FileRange range,
                                         const FileWriter& writer);
   absl::StatusOr<FileInfo> CopyInOneCall(Transfer& transfer, const PublishOptions& target);
-  PublishOptions MakeTarget(const std::string& path, const std::optional<FileInfo>& original) const;
   std::string GetStagingKeyPrefix() const;
 
   HeldTree& source_;

@@ -15,10 +15,15 @@ namespace {
 
 constexpr std::string_view kMirrorPrefix = "mirror.";
 
-constexpr std::array kOriginFields = {&FileOrigin::history_id,     &FileOrigin::file_id,
-                                      &FileOrigin::version,        &FileOrigin::rewrite_version,
-                                      &FileOrigin::size,           &FileOrigin::own_rewrite_version,
-                                      &FileOrigin::property_crc32c};
+constexpr std::array kOriginFields = {&FileOrigin::history_id,
+                                      &FileOrigin::file_id,
+                                      &FileOrigin::version,
+                                      &FileOrigin::rewrite_version,
+                                      &FileOrigin::size,
+                                      &FileOrigin::own_rewrite_version,
+                                      &FileOrigin::property_crc32c,
+                                      &FileOrigin::location_crc32c,
+                                      &FileOrigin::previous_location_crc32c};
 constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::source_epoch_start_version,
                                      &MirrorState::source_directory_id,
@@ -80,6 +85,15 @@ uint32_t ComputePropertyCrc32c(int64_t modification_time_unix_ns, const Attribut
 
 }  // namespace
 
+uint32_t FileLocation::ComputeCrc32c() const {
+  return ExtendCrc32c(0, MakeRelativePath(directory_id, name));
+}
+
+bool FileOrigin::HasLocation(const FileLocation& location) const {
+  const uint32_t crc32c = location.ComputeCrc32c();
+  return crc32c == location_crc32c || crc32c == previous_location_crc32c;
+}
+
 std::optional<FileOrigin> FileOrigin::FindInFile(const FileInfo& file) {
   const std::optional<FileOrigin> origin = FindRecord(file, kMirrorOriginAttribute, kOriginFields);
   // A write either extends the file or changes `rewrite_version`.
@@ -112,8 +126,7 @@ bool HasEqualProperties(const FileInfo& source, const FileInfo& destination) {
          SelectCopyAttributes(source, destination) == SelectMirroredAttributes(destination);
 }
 
-FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source,
-                              const FileInfo& destination) {
+FileUpdate MakePropertyUpdate(const FileInfo& source, const FileInfo& destination) {
   FileUpdate update = {.set_attributes = SelectCopyAttributes(source, destination),
                        .modification_time_unix_ns = source.modification_time_unix_ns};
   for (const auto& [key, value] : destination.attributes) {
@@ -121,7 +134,15 @@ FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source
       update.removed_attribute_keys.push_back(key);
     }
   }
-  if (source.is_directory) return update;
+  return update;
+}
+
+FileUpdate MakeFileUpdate(uint64_t source_history_id, const FileInfo& source,
+                          const FileInfo& destination, const FileLocation& location,
+                          const FileLocation& final_location) {
+  FileUpdate update = MakePropertyUpdate(source, destination);
+  const uint32_t location_crc32c = location.ComputeCrc32c();
+  const uint32_t final_crc32c = final_location.ComputeCrc32c();
   const FileOrigin origin = {
       source_history_id,
       source.file_id,
@@ -129,7 +150,9 @@ FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source
       source.rewrite_version,
       source.size,
       destination.rewrite_version,
-      ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes)};
+      ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes),
+      final_crc32c,
+      location_crc32c == final_crc32c ? 0 : location_crc32c};
   update.set_attributes[kMirrorOriginAttribute] = EncodeRecord(origin, kOriginFields);
   return update;
 }

@@ -11,6 +11,14 @@
 
 namespace rackfs::mirror {
 
+// Where a file of the destination is. A rename of its directory does not change that.
+struct FileLocation {
+  uint32_t ComputeCrc32c() const;
+
+  uint64_t directory_id = 0;
+  std::string name;
+};
+
 // The attribute `mirror.origin` of a file: the source file of which it is a copy.
 struct FileOrigin {
   // Returns nullopt without the attribute, or if the file has been rewritten since it was set.
@@ -20,14 +28,20 @@ struct FileOrigin {
   // False if someone else has appended to the file, or changed its time or attributes.
   bool IsUnchanged(const FileInfo& file) const;
 
+  // False if someone else has moved the file, or made it as a snapshot of the copy.
+  bool HasLocation(const FileLocation& location) const;
+
   uint64_t history_id = 0;
   uint64_t file_id = 0;
   uint64_t version = 0;
   uint64_t rewrite_version = 0;
   uint64_t size = 0;
-  // These two describe the copy.
+  // The remaining fields describe the copy.
   uint64_t own_rewrite_version = 0;
   uint64_t property_crc32c = 0;
+  uint64_t location_crc32c = 0;
+  // The attribute is set before a rename, so the file can still be here. Otherwise zero.
+  uint64_t previous_location_crc32c = 0;
 };
 
 // The attribute `mirror.state` of the destination directory. A path that has changed in neither
@@ -58,8 +72,13 @@ Attributes SelectMirroredAttributes(const FileInfo& source);
 bool HasEqualProperties(const FileInfo& source, const FileInfo& destination);
 
 // Returns the update that gives `destination` the properties of `source`, except for its retention
-// lock. A file also gets the FileOrigin that is valid once it has the content of `source`.
-FileUpdate MakePropertyUpdate(uint64_t source_history_id, const FileInfo& source,
-                              const FileInfo& destination);
+// lock.
+FileUpdate MakePropertyUpdate(const FileInfo& source, const FileInfo& destination);
+
+// Also sets the FileOrigin that is valid once `destination` has the content of `source`. The file
+// is at `location`, and may then be renamed to `final_location`.
+FileUpdate MakeFileUpdate(uint64_t source_history_id, const FileInfo& source,
+                          const FileInfo& destination, const FileLocation& location,
+                          const FileLocation& final_location);
 
 }  // namespace rackfs::mirror

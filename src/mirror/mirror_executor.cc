@@ -61,26 +61,40 @@ absl::Status MirrorExecutor::RenameDirectory(const PlannedRename& rename) {
 absl::Status MirrorExecutor::CreateDirectory(const std::string& path) {
   const CreateDirectoryOptions options = {
       .create_parents = true, .attributes = SelectMirroredAttributes(*source_tree_.FindFile(path))};
-  return client_.CreateDirectory(destination_.GetRequestPath(path), options).Get().status();
+  ASSIGN_OR_RETURN(const FileInfo directory,
+                   client_.CreateDirectory(destination_.GetRequestPath(path), options).Get());
+  const MutexLock lock(mutex_);
+  created_directory_ids_[path] = directory.file_id;
+  return absl::OkStatus();
 }
 
 absl::Status MirrorExecutor::UpdateDirectory(const std::string& path) {
-  const FileUpdate update =
-      MakePropertyUpdate(/*source_history_id=*/0, *source_tree_.FindFile(path),
-                         destination_tree_.FindFile(path).value_or(FileInfo()));
+  const FileUpdate update = MakePropertyUpdate(
+      *source_tree_.FindFile(path), destination_tree_.FindFile(path).value_or(FileInfo()));
   return client_.UpdateFile(destination_.GetRequestPath(path), update).Get().status();
 }
 
 absl::Status MirrorExecutor::DeleteEntry(const std::string& path) {
   const FileInfo original = *destination_tree_.FindFile(path);
-  const std::string request_path = destination_.GetRequestPath(path);
-  // The plan can be days old, and a removal can require only the id.
-  ASSIGN_OR_RETURN(const FileInfo current, client_.GetFileInfo(request_path).Get());
-  if (current.version != original.version) {
-    return WithReason(absl::AbortedError("the file has been written since its comparison"),
-                      ErrorReason::kFileChanged);
-  }
-  return client_.Remove(request_path, {.expected_file_id = original.file_id}).Get();
+  RETURN_IF_ERROR(CheckVersion(path, original));
+  return client_.Remove(destination_.GetRequestPath(path), {.expected_file_id = original.file_id})
+      .Get();
+}
+
+absl::Status MirrorExecutor::CheckVersion(const std::string& path, const FileInfo& original) {
+  ASSIGN_OR_RETURN(const FileInfo current,
+                   client_.GetFileInfo(destination_.GetRequestPath(path)).Get());
+  if (current.version == original.version) return absl::OkStatus();
+  return WithReason(absl::AbortedError("the file has been written since its comparison"),
+                    ErrorReason::kFileChanged);
+}
+
+FileLocation MirrorExecutor::GetLocation(const std::string& path) {
+  FileLocation location = FindLocation(destination_tree_, path);
+  const MutexLock lock(mutex_);
+  const auto created = created_directory_ids_.find(GetParentPath(path));
+  if (created != created_directory_ids_.end()) location.directory_id = created->second;
+  return location;
 }
 
 absl::Status MirrorExecutor::CopyFiles(const std::deque<PlannedFile>& files) {
@@ -109,20 +123,24 @@ absl::Status MirrorExecutor::CopyFile(const PlannedFile& planned) {
   // A rename comes last, so that a kill leaves a file which the next plan recognizes as its own.
   const std::string& path = planned.changes_base ? planned.base_path : planned.path;
   ASSIGN_OR_RETURN(const std::optional<FileCopier::Base> base, ConfirmBase(planned, file));
+  const FileLocation final_location = GetLocation(planned.path);
+  const FileLocation location = path == planned.path ? final_location : GetLocation(path);
   absl::StatusOr<FileInfo> copy;
   if (!base || !planned.changes_base) {
-    copy = copier_.PublishCopy(file, path, FindOriginalFile(path), base, options);
+    copy =
+        copier_.PublishCopy(file, location, final_location, FindOriginalFile(path), base, options);
   } else if (planned.action == MirrorAction::kUpdate && HasEqualProperties(file, base->file)) {
     copy = base->file;
   } else {
-    copy = copier_.UpdateCopy(file, path, base->file, options);
+    copy = copier_.UpdateCopy(file, location, final_location, base->file, options);
   }
   RETURN_IF_ERROR(copy.status());
   if (path != planned.path) {
     const std::optional<FileInfo> replaced = FindOriginalFile(planned.path);
+    if (replaced) RETURN_IF_ERROR(CheckVersion(planned.path, *replaced));
     RETURN_IF_ERROR(client_
-                        .Rename(destination_.GetRequestPath(path),
-                                destination_.GetRequestPath(planned.path),
+                        .Rename(MakeRelativePath(location.directory_id, location.name),
+                                MakeRelativePath(final_location.directory_id, final_location.name),
                                 {replaced.has_value(), replaced ? replaced->file_id : 0})
                         .Get());
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <string>
 
 #include <absl/status/status.h>
@@ -46,6 +47,9 @@ class MirrorExecutor {
   absl::StatusOr<std::optional<FileCopier::Base>> ConfirmBase(const PlannedFile& planned,
                                                               const FileInfo& file);
   std::optional<FileInfo> FindOriginalFile(const std::string& path) const;
+  FileLocation GetLocation(const std::string& path);
+  // The plan can be days old, and a removal or a rename can require only the id.
+  absl::Status CheckVersion(const std::string& path, const FileInfo& original);
 
   // Visits the paths of each depth concurrently.
   absl::Status VisitByDepth(const std::deque<std::string>& paths, bool is_deepest_first,
@@ -63,6 +67,7 @@ class MirrorExecutor {
   Client& client_ = destination_.client;
   Mutex mutex_;
   absl::Status interference_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, uint64_t> created_directory_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs::mirror

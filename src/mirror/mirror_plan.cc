@@ -146,7 +146,8 @@ class Planner {
       if (entry.file.empty()) continue;
       if (IsExcluded(child_path, entry, source_) ||
           IsExcluded(path + child_path.substr(old_path.size()), entry, source_) ||
-          (!entry.is_directory && !matcher_.IsOwnCopy(*entry.DecodeFile()))) {
+          (!entry.is_directory &&
+           !matcher_.IsOwnCopy(*entry.DecodeFile(), FindLocation(destination_, child_path)))) {
         return false;
       }
     }
@@ -273,7 +274,12 @@ class Planner {
   }
 
   void CheckReplaceable(const std::string& path, const FileInfo& file) {
-    if (!matcher_.IsReplaceable(file)) plan_.conflicting_paths.push_back(path);
+    const std::optional<FileOrigin> origin = FileOrigin::FindInFile(file);
+    plan_.changes_copy_of_earlier_epoch |= origin &&
+                                           origin->history_id == matcher_.source_history_id &&
+                                           origin->version < matcher_.source_epoch_start_version;
+    if (!matcher_.IsReplaceable(file, FindLocation(destination_, path)))
+      plan_.conflicting_paths.push_back(path);
   }
 
   const PartialTree& source_;
@@ -326,18 +332,24 @@ bool FileMatcher::HasEqualContent(const FileInfo& source, const FileInfo& destin
   return prefix && prefix->length == source.size && prefix->length == destination.size;
 }
 
-bool FileMatcher::IsOwnCopy(const FileInfo& destination) const {
+bool FileMatcher::IsOwnCopy(const FileInfo& destination, const FileLocation& location) const {
   const std::optional<FileOrigin> origin = FileOrigin::FindInFile(destination);
-  return origin && origin->history_id == source_history_id && origin->IsUnchanged(destination);
+  return origin && origin->history_id == source_history_id && origin->IsUnchanged(destination) &&
+         origin->HasLocation(location);
 }
 
-bool FileMatcher::IsReplaceable(const FileInfo& destination) const {
-  if (IsOwnCopy(destination)) return true;
+bool FileMatcher::IsReplaceable(const FileInfo& destination, const FileLocation& location) const {
+  if (IsOwnCopy(destination, location)) return true;
   // A file can also enter the tree with a directory.
   const uint64_t change_time_unix_ns =
       std::max(destination.change_time_unix_ns, destination.ancestor_move_time_unix_ns);
   return reverse_state && destination.version <= reverse_state->source_version &&
          change_time_unix_ns <= reverse_state->source_max_change_time_unix_ns;
+}
+
+FileLocation FindLocation(const PartialTree& tree, const std::string& path) {
+  const std::optional<FileInfo> parent = tree.FindFile(GetParentPath(path));
+  return {parent && parent->is_directory ? parent->file_id : 0, path.substr(path.rfind('/') + 1)};
 }
 
 bool MirrorPlan::IsEmpty() const {

@@ -25,9 +25,9 @@ struct FileMatcher {
                                                const FileInfo& destination) const;
   bool HasEqualContent(const FileInfo& source, const FileInfo& destination) const;
   // True if a mirror from the cluster of the source has written `destination` last.
-  bool IsOwnCopy(const FileInfo& destination) const;
+  bool IsOwnCopy(const FileInfo& destination, const FileLocation& location) const;
   // True if the source has or has had everything that `destination` holds.
-  bool IsReplaceable(const FileInfo& destination) const;
+  bool IsReplaceable(const FileInfo& destination, const FileLocation& location) const;
 
   uint64_t source_history_id = 0;
   uint64_t source_epoch_start_version = 0;
@@ -35,6 +35,9 @@ struct FileMatcher {
   // The state of the mirror in the opposite direction, if there was one.
   std::optional<MirrorState> reverse_state;
 };
+
+// The directory id is zero if `tree` has no parent of `path`.
+FileLocation FindLocation(const PartialTree& tree, const std::string& path);
 
 struct PlannedRename {
   std::string old_path;
@@ -77,6 +80,8 @@ struct MirrorPlan {
   std::deque<std::string> unremovable_paths;
   // The files that are replaced or deleted.
   uint64_t trashed_file_count = 0;
+  // A changed or deleted file is the copy of one that precedes the last restore of the source.
+  bool changes_copy_of_earlier_epoch = false;
 };
 
 // Each tree must know the paths of the other. Applies MirrorPlan::directory_renames to

@@ -151,22 +151,14 @@ class MirrorPass {
                          .exclusion_crc32c = ComputeExclusionCrc32c(options_.excluded_patterns),
                          .deletes_extraneous = options_.delete_extraneous};
     const std::optional<MirrorState> stored = MirrorState::FindInDirectory(destination_.directory);
-    has_known_source_ = FindReverseState(state).has_value();
+    const std::optional<MirrorState> reverse_state = FindReverseState(state);
+    has_known_source_ = reverse_state.has_value();
+    is_recovered_ = reverse_state && reverse_state->destination_version >=
+                                         std::max<uint64_t>(source_.epoch_start_version, 1);
     if (!stored || stored->source_history_id != source_.history_id) return state;
     has_known_source_ |= stored->source_directory_id == state.source_directory_id;
     has_current_epoch_ = stored->source_epoch_start_version == source_.epoch_start_version;
-    // A mirror in the opposite direction has since returned what the restore had lost.
-    const std::optional<MirrorState> reverse_state = FindReverseState(state);
-    const bool is_recovered =
-        reverse_state &&
-        reverse_state->destination_version >= std::max<uint64_t>(source_.epoch_start_version, 1);
-    if (!has_current_epoch_ && !is_recovered && !options_.accept_restore && !options_.is_dry_run) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "the cluster of %s was restored since the last synchronization, so %s may have the only "
-          "copy of later changes; nothing was changed. Synchronize in the opposite direction to "
-          "recover them, or compare with --dry-run and discard them with --accept-restore",
-          source_.path, destination_.path));
-    }
+    RETURN_IF_ERROR(CheckRestoreIsAccepted());
     if (has_current_epoch_ && stored->source_directory_id == state.source_directory_id &&
         stored->destination_directory_id == state.destination_directory_id &&
         stored->exclusion_crc32c == state.exclusion_crc32c &&
@@ -175,6 +167,17 @@ class MirrorPass {
       state.destination_version = stored->destination_version;
     }
     return state;
+  }
+
+  absl::Status CheckRestoreIsAccepted() const {
+    if (has_current_epoch_ || is_recovered_ || options_.accept_restore || options_.is_dry_run) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the cluster of %s was restored since the last synchronization, so %s may have the only "
+        "copy of later changes; nothing was changed. Synchronize in the opposite direction to "
+        "recover them, or compare with --dry-run and discard them with --accept-restore",
+        source_.path, destination_.path));
   }
 
   std::optional<MirrorState> FindReverseState(const MirrorState& state) const {
@@ -208,6 +211,8 @@ class MirrorPass {
   }
 
   absl::Status CheckPlan(const MirrorPlan& plan) const {
+    // A directory above or below an earlier mirror has its files, but not its state.
+    if (plan.changes_copy_of_earlier_epoch) RETURN_IF_ERROR(CheckRestoreIsAccepted());
     if (!plan.unremovable_paths.empty()) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "the source has a file where directory %s has excluded entries; nothing was changed",
@@ -270,6 +275,8 @@ class MirrorPass {
   bool has_current_epoch_ = false;
   // The two directories have been mirrored to each other before.
   bool has_known_source_ = false;
+  // A mirror in the opposite direction has returned what the last restore of the source had lost.
+  bool is_recovered_ = false;
 };
 
 }  // namespace

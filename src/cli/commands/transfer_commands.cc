@@ -107,6 +107,12 @@ absl::Status RunGet(Client& client, const std::string& source, const std::string
     return DownloadSingleFile(client, path, destination, flags.overwrite);
   }
   if (!flags.is_recursive) return MakeRecursionError(path);
+  if (flags.delete_extraneous && destination != local && fs::is_symlink(destination)) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is a symbolic link, which --delete does not follow; to use its target, copy SOURCE/. "
+        "to it",
+        destination));
+  }
   return RunTreeCopy(client, DownloadTree, path, destination, flags.MakeTreeOptions(),
                      flags.FormatCommand("get"));
 }

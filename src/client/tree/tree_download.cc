@@ -60,6 +60,11 @@ class TreeDownload final : public PlanExecutor {
         RETURN_IF_ERROR(SetTemporaryMode(copy));
       }
     }
+    for (const auto* deletions : {&plan.early_deletions, &plan.late_deletions}) {
+      for (const PlannedDeletion& deletion : *deletions) {
+        if (deletion.is_directory) RETURN_IF_ERROR(AllowDeletionOfEntries(deletion));
+      }
+    }
     return absl::OkStatus();
   }
 
@@ -117,6 +122,15 @@ class TreeDownload final : public PlanExecutor {
   // The directory stays writable until the whole tree has been copied.
   absl::Status SetTemporaryMode(const PlannedCopy& directory) const {
     return directory.mode ? SetMode(directory.path, *directory.mode | S_IRWXU) : absl::OkStatus();
+  }
+
+  absl::Status AllowDeletionOfEntries(const PlannedDeletion& directory) const {
+    const auto current =
+        GetLocalFileStatus(GetLocalPath(directory.path), /*follows_symlink=*/false);
+    const bool is_read_only = current.ok() && (current->mode & S_IWUSR) == 0 &&
+                              current->version.IsSameFile(directory.original.local_version);
+    return is_read_only ? SetMode(directory.path, (current->mode & ALLPERMS) | S_IWUSR)
+                        : absl::OkStatus();
   }
 
   absl::Status SetMode(const std::string& path, mode_t mode) const {

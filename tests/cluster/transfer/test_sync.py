@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster_removal import remove_cluster
-from local_cluster import KIB, MIB, CommandLine, LocalCluster, generate_bytes, wait_until
+from local_cluster import (COMMAND_TIMEOUT_SECONDS, KIB, MIB, CommandLine, LocalCluster,
+                           generate_bytes, wait_until)
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
 from monitoring import ALERT_RULES, get_metrics
 from mounts import run_mount
@@ -225,23 +226,45 @@ def test_delete_also_applies_to_what_earlier_runs_have_kept(mirror):
 
 @pytest.mark.parametrize("change", [
     ("put", "--overwrite", "-", "./file"), ("append", "-", "./file"), ("put", "-", "./foreign"),
-    ("write", "--offset=0", "-", "./file"), ("attributes", "./file", "--set=reviewed=yes")])
+    ("write", "--offset=0", "-", "./file"), ("attributes", "./file", "--set=reviewed=yes"),
+    ("snapshot", "./file", "./foreign"), ("snapshot", "./inner", "./foreign"),
+    ("mv", "./file", "./foreign")])
 def test_foreign_change_stops_the_run_before_its_first_change(mirror, change):
-    mirror.write_source_files({"file": b"1"})
+    mirror.write_source_files({"file": b"1", "inner/file": b"1"})
     mirror.run_sync("--delete")
     mirror.change_destination(*change, stdin=b"2")
     mirror.write_source_files({"added": b"1"})
     destination = mirror.describe_destination()
 
     assert "someone else has written" in mirror.get_error("--delete")
-    assert mirror.list_changes("--delete")[0] in ("conflict file", "conflict foreign")
+    assert mirror.list_changes("--delete")[0].startswith(("conflict file", "conflict foreign"))
     assert mirror.describe_destination() == destination
     mirror.run_sync("--delete", "--overwrite")
     mirror.check_equal_trees()
 
 
+@pytest.mark.parametrize("change", [("mv", "--overwrite", "./y", "./z"), ("rm", "./z"),
+                                    ("put", "--overwrite", "-", "./z")])
+def test_file_that_someone_else_writes_during_the_run_stays(mirror, change):
+    mirror.write_source_files({"y": b"new", "z": b"old"})
+    mirror.run_sync("--delete")
+    # With one job, the second of these delays the small files too.
+    mirror.write_source_files({name: generate_bytes(3 * MIB, name) for name in "ab"})
+    mirror.change_source(*change, stdin=b"new")
+    mirror.change_source("mkdir", "./started")
+    with mirror.source.start_command(*mirror.arguments, "--delete", "--jobs=1",
+                                     "--bwlimit=1MB/s") as process:
+        try:
+            wait_until(lambda: "started" in mirror.destination.list_names(mirror.destination_path))
+            mirror.change_destination("append", "-", "./z", stdin=b" foreign")
+            assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+        finally:
+            process.kill()
+    assert mirror.destination.read_file(f"{mirror.destination_path}/z") == b"old foreign"
+
+
 def test_entries_that_the_destination_has_lost_are_restored(mirror):
-    mirror.write_source_files({"deleted/inner/1": b"1", "moved": b"22", "purged": b"333"})
+    mirror.write_source_files({"deleted/inner/1": b"1", "moved/2": b"22", "purged": b"333"})
     mirror.run_sync("--delete")
     mirror.change_destination("rm", "-r", "./deleted")
     mirror.change_destination("rm", "--purge", "./purged")

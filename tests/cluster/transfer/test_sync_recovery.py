@@ -104,6 +104,21 @@ def test_restored_source_stops_the_mirror(mirror, recovers_changes):
     mirror.check_equal_trees()
 
 
+def test_restore_also_stops_a_mirror_of_a_parent_or_a_subdirectory(mirror):
+    def select_directory(path):
+        return Mirror(mirror.source, path, mirror.destination, path)
+
+    mirror.write_source_files({f"a/b/{name}": b"old" for name in "123"})
+    run_backup_command(mirror.source, "backup")
+    mirror.write_source_files({"a/b/1": b"new"})
+    select_directory("/video/a").run_sync()
+    restore_backup(mirror.source)
+
+    for path in ("/video", "/video/a/b"):
+        assert "was restored" in select_directory(path).get_error()
+    assert mirror.destination.read_file("/video/a/b/1") == b"new"
+
+
 def test_restored_destination_receives_the_lost_changes_again(mirror):
     mirror.write_source_files({"deleted": b"1", "same": b"1"})
     mirror.run_sync("--delete")

@@ -8,7 +8,7 @@ import struct
 
 import pytest
 
-from local_cluster import COMMAND_TIMEOUT_SECONDS
+from local_cluster import BINARY, COMMAND_TIMEOUT_SECONDS, CommandLine
 from traced_commands import TracedCommands
 
 OLD_TIME, TIME, NEW_TIME = 1_000_000_000, 1_100_000_000, 1_200_000_000
@@ -272,3 +272,29 @@ def test_upload_names_each_file_whose_name_is_not_utf8(shared_cluster, directory
     error = shared_cluster.get_error("put", "-r", f"{tmp_path}/.", directory)
     assert r"caf\351" in error and r"\374ber" in error
     assert shared_cluster.list_names(directory) == ["valid"]
+
+
+def test_download_deletes_nothing_behind_a_link_that_was_not_named(shared_cluster, directory,
+                                                                   tmp_path):
+    shared_cluster.run_command("put", "--parents", "-", f"{directory}/video/file", stdin=b"1")
+    outside = write_tree(tmp_path / "outside", {"unrelated": b"only copy"})
+    tree = write_tree(tmp_path / "tree", {"video": str(outside)})
+
+    assert "symbolic link" in shared_cluster.get_error("get", "-r", "--delete",
+                                                       f"{directory}/video", tree)
+    assert read_tree(outside) == {"unrelated": b"only copy"}
+    shared_cluster.run_command("get", "-r", "--delete", f"{directory}/video/.", tree / "video")
+    assert read_tree(outside) == {"file": b"1"}
+
+
+def test_download_deletes_a_read_only_directory(shared_cluster, directory, tmp_path):
+    client = CommandLine(shared_cluster.config_file)
+    if os.geteuid() == 0:
+        client.program = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", BINARY]
+    client.write_file(f"{directory}/kept", b"1")
+    tree = write_tree(tmp_path / "tree", {"read-only/file": b"1"})
+    (tree / "read-only").chmod(0o555)
+
+    client.run_command("get", "-r", "--delete", f"{directory}/.", tree)
+
+    assert read_tree(tree) == {"kept": b"1"}
