@@ -99,6 +99,28 @@ TEST_F(StripeSpreadTest, StripesOfASmallerClusterAreSpreadAfterItsGrowth) {
   ExpectContent();
 }
 
+TEST_F(StripeSpreadTest, NewChunksOfALargeClusterShareTheActiveSetsAndStillFillStripes) {
+  options_.rack_count = 40;
+  StartCluster(0);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(32 * kMiB));
+  std::set<std::set<ServerNode*>> server_sets;
+  // A faster writer would get further sets.
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = absl::StrCat("/data/file", index);
+    ASSERT_OK(WriteFile(path));
+    for (const ChunkId chunk_id : ListChunkIds(path)) {
+      const Nodes nodes = ListHolders(chunk_id);
+      server_sets.emplace(nodes.begin(), nodes.end());
+    }
+    GetWorld().RunFor(100ms);
+  }
+  // 400 servers have 133 base sets.
+  EXPECT_LE(server_sets.size(), 133);
+  ASSERT_TRUE(WaitForParity("/data/file9"));
+  EXPECT_TRUE(WaitForTolerance(8));
+  EXPECT_LE(GetState().GetStripes().GetStripeCount(), 10);
+}
+
 TEST_F(StripeSpreadTest, RebalancingOfASmallClusterNeverPutsTwoMembersOnOneServerSet) {
   options_.rack_count = 5;
   options_.chunkservers_per_rack = 3;

@@ -78,6 +78,7 @@ TEST_P(StripeShapeTest, StripesHaveTheSpreadOfTheirShapeForAtMostATenthMoreSpace
   EXPECT_LE(kStripeParityCount * plans.size(), kChunkCount / 10);
   for (const StripePlan& plan : plans) {
     std::vector<ServerSet> members;
+    members.reserve(plan.members.size() + kStripeParityCount);
     for (const StripePlan::Member& member : plan.members) members.push_back(member.servers);
     for (size_t count = 0; count < kStripeParityCount; ++count) {
       members.push_back(GetServerSet(
