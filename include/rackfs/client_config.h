@@ -23,6 +23,10 @@ struct ClientConfig {
   // One limit for the file data of all reads and writes, except AppendRecord() and WriteAt(), which
   // send theirs in one step. Zero is unlimited.
   uint64_t max_bytes_per_second = 0;
+  // The most file data that the client buffers, at least 128 MiB. The part above 256 MiB, and at
+  // most three quarters, is for transfers that are faster than one disk, which need about one
+  // second of their rate. The clients of a process share that part.
+  uint64_t memory_bytes = uint64_t{1} << 30;
   // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 16 MiB are
   // refused at their start while their disks have too many such requests pending. Otherwise they
   // wait behind those.
@@ -30,7 +34,8 @@ struct ClientConfig {
 };
 
 // Reads a TOML file with the keys `masters`, `access_key`, `secret_key`, and optionally
-// `encryption` and `rack`. Returns InvalidArgument for an unknown key or an invalid value.
+// `encryption`, `rack` and `memory`. Returns InvalidArgument for an unknown key or an invalid
+// value.
 absl::StatusOr<ClientConfig> LoadClientConfig(const std::string& path);
 
 }  // namespace rackfs

@@ -55,9 +55,12 @@ absl::Status SetBandwidthLimit(std::optional<uint64_t> rate, ClientConfig& confi
 
 void SetTransferAction(Command& command, std::function<absl::Status(Client&, uint64_t)> action) {
   const auto& rate = AddBandwidthLimitOption(command);
+  const auto& memory = command.AddSizeOption(
+      "--memory", "For buffers; a transfer needs about one second of its rate (default 1GiB)");
   SetClientConfigAction(
-      command, [&rate, action = std::move(action)](ClientConfig config) -> absl::Status {
+      command, [&rate, &memory, action = std::move(action)](ClientConfig config) -> absl::Status {
         RETURN_IF_ERROR(SetBandwidthLimit(rate, config));
+        config.memory_bytes = memory.value_or(config.memory_bytes);
         config.fails_fast_on_overload = false;
         ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
         return action(*client, config.max_bytes_per_second);

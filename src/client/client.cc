@@ -9,6 +9,8 @@
 #include "client/client_loop.h"
 #include "client/tree_undeletion.h"
 #include "common/buffer_pool.h"
+#include "common/client_buffer_limits.h"
+#include "common/units.h"
 
 namespace rackfs {
 namespace {
@@ -29,6 +31,11 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Create(ClientConfig config) {
     return absl::InvalidArgumentError("access_key and secret_key must not be empty");
   }
   if (config.timeout <= 0s) return absl::InvalidArgumentError("timeout must be positive");
+  if (config.memory_bytes < kMinClientMemoryBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat("memory must be at least %s, got %s",
+                                                      FormatSize(kMinClientMemoryBytes),
+                                                      FormatSize(config.memory_bytes)));
+  }
   // Keeps the arithmetic on deadlines from overflowing.
   config.timeout = std::min<Duration>(config.timeout, std::chrono::years(10));
   try {

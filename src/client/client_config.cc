@@ -4,6 +4,7 @@
 
 #include "common/config_file.h"
 #include "common/status.h"
+#include "common/units.h"
 
 namespace rackfs {
 
@@ -21,6 +22,13 @@ absl::StatusOr<ClientConfig> LoadClientConfig(const std::string& path) {
         !absl::SimpleAtoi(address.substr(separator + 1), &port) || port > UINT16_MAX) {
       file.RejectValue("masters", "expected HOST:PORT for each master");
     }
+  }
+  const absl::StatusOr<uint64_t> memory_bytes =
+      ParseSize(file.GetString("memory", FormatSize(config.memory_bytes)));
+  if (memory_bytes.ok()) {
+    config.memory_bytes = *memory_bytes;
+  } else {
+    file.RejectValue("memory", std::string(memory_bytes.status().message()));
   }
   RETURN_IF_ERROR(file.Validate());
   return config;

@@ -82,7 +82,8 @@ struct ClientContext {
                                  config.fails_fast_on_overload};
   RateLimiter bandwidth_limiter{
       runtime, {.bytes_per_second = config.max_bytes_per_second, .records_wait_time = false}};
-  MemoryBudget memory{runtime, config.timeout};
+  MemoryBudget memory{runtime, config.timeout, config.memory_bytes,
+                      write_tuning.shares_wide_memory};
   MasterClient masters{runtime, rpc, retry_budget, config};
   ClientSession session{runtime, masters, config.timeout};
   SendWindow send_window{runtime};

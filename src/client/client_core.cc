@@ -13,6 +13,7 @@
 #include "client/write/small_file_writer.h"
 #include "client/write/write_admission.h"
 #include "client/write/write_pipeline.h"
+#include "client/write/write_plan.h"
 
 namespace rackfs {
 namespace {
@@ -117,6 +118,16 @@ std::shared_ptr<StreamWriter> ClientCore::CreateFile(PublishOptions target) {
 std::shared_ptr<StreamWriter> ClientCore::OpenWriterAt(FileReference file, uint64_t offset,
                                                        WriteAtOptions options) {
   return CreateStreamWriter(*context_, OffsetTarget{std::move(file), offset, options});
+}
+
+std::shared_ptr<StreamWriter> ClientCore::OpenSegmentWriter(FileId file_id, uint64_t offset) {
+  return CreateStreamWriter(
+      *context_, OffsetTarget{FileReference::FromId(file_id), offset, {}, /*may_stripe=*/false});
+}
+
+Task<absl::StatusOr<size_t>> ClientCore::GetSegmentWriterLimit(size_t open_count, Duration delay) {
+  co_await context_->runtime.Sleep(delay);
+  co_return ComputeChainShare(*context_, open_count);
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data,

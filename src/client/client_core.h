@@ -124,6 +124,11 @@ class ClientCore {
 
   // CreateFile() and OpenWriterAt() may be called on any thread.
   std::shared_ptr<StreamWriter> CreateFile(PublishOptions target);
+  // Like OpenWriterAt(), but keeps to one chain, so that the extents are as long as the chunks.
+  std::shared_ptr<StreamWriter> OpenSegmentWriter(FileId file_id, uint64_t offset);
+  // Waits for `delay`, and returns how many segment writers an upload with `open_count` should
+  // have.
+  Task<absl::StatusOr<size_t>> GetSegmentWriterLimit(size_t open_count, Duration delay);
   std::shared_ptr<StreamWriter> OpenWriterAt(FileReference file, uint64_t offset,
                                              WriteAtOptions options = {});
   Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data,

@@ -23,8 +23,8 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
  public:
   explicit ClientLoop(ClientConfig config)
       : fetch_workers_(driver_->GetRuntime(), config),
-        core_(driver_->GetRuntime(), std::move(config), &fetch_workers_, /*write_tuning=*/{},
-              GetBootTime) {}
+        core_(driver_->GetRuntime(), std::move(config), &fetch_workers_,
+              {.shares_wide_memory = true}, GetBootTime) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
 

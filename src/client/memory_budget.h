@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <memory>
 #include <set>
 
 #include <absl/status/statusor.h>
 
-#include "common/constants.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -35,19 +36,25 @@ class MemoryQueue {
   std::multiset<TimePoint> wait_start_times_;
 };
 
-// The file data that one client buffers, 256 MiB in all. No deadlock is possible, because the parts
-// that are waited for are released without any action of the application.
+// The file data that one client buffers. No deadlock is possible, because the parts that are waited
+// for are released without any action of the application.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive its permits.
 struct MemoryBudget {
-  static constexpr uint64_t kWriteBytes = 128 * kMiB;
-  static constexpr uint64_t kStreamWriteBytes = 112 * kMiB;
-  static constexpr uint64_t kReadAheadBytes = 96 * kMiB;
-  static constexpr uint64_t kDemandReadBytes = 32 * kMiB;
+  // If `is_shared`, the wide transfers of all such budgets in the process count together.
+  MemoryBudget(Runtime& runtime, Duration timeout, uint64_t total_bytes, bool is_shared);
 
-  MemoryBudget(Runtime& runtime, Duration timeout)
-      : writes(runtime, kWriteBytes, timeout),
-        stream_writes(runtime, kStreamWriteBytes),
-        read_ahead(runtime, kReadAheadBytes),
-        demand_reads(runtime, kDemandReadBytes, timeout) {}
+  // Return the part of `wide_transfer_bytes` for one read stream, and for all write streams
+  // together.
+  uint64_t GetWideReadShare() const;
+  uint64_t GetWideWriteShare() const;
+
+  // Extends the window of a stream that uses several paths. Returns null if the memory is in use.
+  std::shared_ptr<void> TryAcquireWideBytes(uint64_t byte_count);
+
+  const uint64_t stream_write_bytes;
+  const uint64_t read_ahead_bytes;
+  const uint64_t wide_transfer_bytes;
 
   // Held until the bytes are committed.
   MemoryQueue writes;
@@ -58,8 +65,13 @@ struct MemoryBudget {
   // Held for a read for which the application is waiting.
   MemoryQueue demand_reads;
   size_t read_stream_count = 0;
+  size_t wide_read_stream_count = 0;
   // The streams that have uncommitted bytes.
   size_t write_stream_count = 0;
+
+ private:
+  std::atomic<uint64_t> own_wide_bytes_ = 0;
+  std::atomic<uint64_t>& used_wide_bytes_;
 };
 
 }  // namespace rackfs

@@ -1,5 +1,6 @@
 #include "client/memory_budget.h"
 
+#include "common/constants.h"
 #include "common/testing.h"
 #include "runtime/simulated/simulated_world.h"
 
@@ -24,6 +25,23 @@ TEST(MemoryQueueTest, SlowQueueRefusesNewWorkButNotContinuations) {
   all_bytes.reset();
   EXPECT_OK(*world.RunTask(process, early_request.TakeValue()));
   EXPECT_OK(*world.RunTask(process, continuation.TakeValue()));
+}
+
+TEST(MemoryBudgetTest, SharedBudgetsCountTheirWideTransfersTogether) {
+  SimulatedWorld world;
+  Runtime& runtime = world.StartProcess("client").GetRuntime();
+  MemoryBudget first(runtime, 60s, kGiB, /*is_shared=*/true);
+  MemoryBudget second(runtime, 60s, kGiB, /*is_shared=*/true);
+  MemoryBudget separate(runtime, 60s, kGiB, /*is_shared=*/false);
+  MemoryBudget small(runtime, 60s, 256 * kMiB, /*is_shared=*/false);
+
+  std::shared_ptr<void> permit = first.TryAcquireWideBytes(768 * kMiB);
+  EXPECT_TRUE(permit);
+  EXPECT_FALSE(second.TryAcquireWideBytes(1));
+  EXPECT_TRUE(separate.TryAcquireWideBytes(768 * kMiB));
+  EXPECT_FALSE(small.TryAcquireWideBytes(1));
+  permit.reset();
+  EXPECT_TRUE(second.TryAcquireWideBytes(768 * kMiB));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "common/client_buffer_limits.h"
 #include "common/metrics.h"
 #include "common/units.h"
 #include "http/encoding.h"
@@ -116,6 +117,12 @@ absl::StatusOr<std::unique_ptr<http::Server>> StartGateway(GatewayOptions option
     return absl::InvalidArgumentError("the memory limit must be at least " +
                                       FormatSize(MemoryLimiter::kMinLimitBytes));
   }
+  // The memory of wide transfers is not reserved by requests, so it is set aside.
+  constexpr uint64_t kBaseBytes = MemoryLimiter::kClientBaseBytes;
+  const uint64_t spare_bytes = options.memory_limit_bytes - MemoryLimiter::kMinLimitBytes;
+  uint64_t& client_bytes = options.client.memory_bytes;
+  client_bytes = std::min({client_bytes, kBaseBytes + spare_bytes / 3, 4 * kBaseBytes});
+  options.memory_limit_bytes -= client_bytes - GetBaseMemoryBytes(client_bytes);
   options.client.timeout = std::min(options.client.timeout, kMaxClientTimeout);
   ASSIGN_OR_RETURN(std::shared_ptr<ClientGroup> clients, ClientGroup::Create(options.client));
   const auto gateway = std::make_shared<Gateway>(options, std::move(clients));

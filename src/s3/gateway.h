@@ -21,7 +21,7 @@ struct GatewayOptions {
   // A request for the host BUCKET.DOMAIN uses virtual-host addressing.
   std::vector<std::string> domains = {"localhost"};
   // Bounds the buffers of all requests. Further requests get SlowDown.
-  uint64_t memory_limit_bytes = 2 * kGiB;
+  uint64_t memory_limit_bytes = 3 * kGiB;
 };
 
 // Serves the S3 API until the result is destroyed. All state is in the cluster.

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kHashQueueBytes = (ContentHasher::kMaxPendingBlocks + 1) * kPayloadBlockBytes;
 
 uint64_t GetTotalBytes(MemoryDemand demand) {
-  return demand.gateway_bytes + std::min(demand.client_bytes, kMaxClientBufferBytes);
+  return demand.gateway_bytes + std::min(demand.client_bytes, MemoryLimiter::kClientBaseBytes);
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ MemoryDemand GetDownloadDemand(uint64_t size);
 class MemoryLimiter {
  public:
   static constexpr uint64_t kMinLimitBytes = 512 * kMiB;
+  // What one Client buffers apart from the memory of wide transfers, which all clients share.
+  static constexpr uint64_t kClientBaseBytes = 256 * kMiB;
 
   // Releases its memory when it is destroyed.
   using Reservation = std::shared_ptr<void>;

@@ -1,12 +1,16 @@
 // Simulates concurrent streams on three spinning disks, and prints the rate of each disk. Every
 // stream has its own client. A write reaches all three disks, and the reads divide among them.
 // With `uploads`, simulates STREAM_COUNT uploads to 40 servers at a fifth of the reference speed.
-// With `store`, they go to 15 servers with spinning disks at the full speed.
+// With `store`, they go to 15 servers with spinning disks at the full speed. With `wide-put` or
+// `wide-stream`, each writes a file to 40 such servers, and then reads it.
 //
-//   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store] [FILE_MIB]
+//   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | MODE] [FILE_MIB]
+
+#include <set>
 
 #include <absl/strings/numbers.h>
 
+#include "common/check.h"
 #include "common/status.h"
 #include "runtime/synchronization.h"
 #include "simulation/harness/simulated_cluster.h"
@@ -150,6 +154,39 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64
       100 * max_written_bytes / link_bytes, written_bytes / needed_bytes, failure_count);
 }
 
+void RunWideBenchmark(size_t stream_count, uint64_t seed, bool is_put, uint64_t file_bytes) {
+  const SimulatedSourceFile file{Buffer::AllocateZeroed(is_put ? file_bytes : 0)};
+  SimulatedCluster cluster(seed, {.rack_count = 10,
+                                  .chunkservers_per_rack = 4,
+                                  .use_encryption = false,
+                                  .master = MasterSettings()});
+  SetDiskSpeeds(cluster, kSeekTime);
+  SimulatedWorld& world = cluster.GetWorld();
+  const ScopedSimulationLog log(world.GetEvents(), spdlog::level::critical);
+  world.RunFor(5s);
+  for (const std::string phase : {"write", "read"}) {
+    const TimePoint start_time = world.GetTime();
+    Streams streams;
+    for (size_t index = 0; index < stream_count; ++index) {
+      const ClientNode client = cluster.StartClient(absl::StrCat(phase, index));
+      const std::string path = absl::StrCat("/", index);
+      streams.emplace_back(client,
+                           StartTask(client.process->GetRuntime(),
+                                     phase == "read" ? ReadWholeFile(*client.core, path, file_bytes)
+                                     : is_put        ? UploadFile(*client.core, path, file)
+                                                     : WriteZeros(*client.core, path, file_bytes)));
+    }
+    RACKFS_CHECK(WaitForStreams(streams) == 0);
+    absl::PrintF("%s: %.0f MB/s, ", phase,
+                 stream_count * file_bytes / ToSeconds(world.GetTime() - start_time) / 1e6);
+  }
+  const ClientNode client = cluster.StartClient("inspector");
+  const FileLayout layout = client.RunTask(client.core->LocateFile("/0")).value();
+  std::set<ChunkId> chunk_ids;
+  for (const ExtentInfo& extent : layout.extents) chunk_ids.insert(extent.chunk_id);
+  absl::PrintF("first file: %d extents in %d chunks\n", layout.extents.size(), chunk_ids.size());
+}
+
 }  // namespace
 }  // namespace rackfs
 
@@ -160,17 +197,21 @@ int main(int argument_count, char** arguments) {
   uint64_t file_mib = 64;
   const std::string mode = argument_count > 3 ? arguments[3] : "1";
   const bool is_upload = mode == "uploads" || mode == "store";
+  const bool is_wide = mode == "wide-put" || mode == "wide-stream";
   if (argument_count < 3 || argument_count > 5 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
       !absl::SimpleAtoi(arguments[2], &seed) ||
-      (!is_upload && !absl::SimpleAtoi(mode, &team_count)) || team_count == 0 ||
+      (!is_upload && !is_wide && !absl::SimpleAtoi(mode, &team_count)) || team_count == 0 ||
       (argument_count == 5 && !absl::SimpleAtoi(arguments[4], &file_mib))) {
-    absl::FPrintF(stderr,
-                  "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store] "
-                  "[FILE_MIB]\n");
+    absl::FPrintF(
+        stderr,
+        "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store | "
+        "wide-put | wide-stream] [FILE_MIB]\n");
     return 1;
   }
   if (is_upload) {
     rackfs::RunUploadBenchmark(stream_count, seed, mode == "uploads", file_mib * rackfs::kMiB);
+  } else if (is_wide) {
+    rackfs::RunWideBenchmark(stream_count, seed, mode == "wide-put", file_mib * rackfs::kMiB);
   } else {
     rackfs::RunBenchmark(stream_count, seed, team_count, file_mib * rackfs::kMiB);
   }

@@ -74,7 +74,7 @@ void AddS3Command(Command& root) {
   const auto& shutdown_timeout = command.AddDurationOption(
       "--shutdown-timeout", "For running requests after SIGTERM (default 60s)");
   const auto& memory_limit =
-      command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 2GiB)");
+      command.AddSizeOption("--memory-limit", "For the buffers of all requests (default 3GiB)");
   const auto& metrics_address =
       command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
   SetClientConfigAction(command, [&](ClientConfig config) -> absl::Status {

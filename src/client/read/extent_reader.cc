@@ -24,11 +24,6 @@ constexpr size_t kMaxPreferenceCount = 8;
 constexpr uint64_t kMinRunBytes = 16 * kMiB;
 constexpr uint32_t kMinBacklogCount = 8;
 
-// Three spinning disks cannot supply this rate, so a reader that exceeds it need not avoid seeks.
-constexpr double kMinFastBytesPerSecond = 600e6;
-// A shorter read would not repay the connections of the fetch workers.
-constexpr uint64_t kMinFastBytes = 8 * kMiB;
-
 std::vector<DiskId> GetSortedDiskIds(const proto::LocatedExtent& extent) {
   std::vector<DiskId> disk_ids;
   for (const auto& replica : extent.replicas()) disk_ids.push_back(replica.disk_id());
@@ -41,44 +36,55 @@ bool HaveSameReplicas(const proto::LocatedExtent& first, const proto::LocatedExt
          GetSortedDiskIds(first) == GetSortedDiskIds(second);
 }
 
+void RecordPath(ClientContext& context, const proto::ReplicaLocation& replica,
+                const VerifiedRange& range, Duration latency) {
+  // The reply of a cache, or of an older server, describes no disk.
+  if (range.bandwidth == 0) return;
+  context.read_health.SetHasSeeks(range.has_seeks);
+  PathEstimator& path = context.read_health.GetPath();
+  path.RecordReply(range.bandwidth, context.rpc.GetRoundTripTime(replica.address()));
+  // The cache of a spinning disk can answer much faster than the disk can continue.
+  path.RecordPathRate(
+      range.has_seeks ? 0 : static_cast<double>(range.data.size()) / ToSeconds(latency + 1us));
+}
+
 }  // namespace
 
-Task<ExtentReader::Result> ExtentReader::ReadRange(uint64_t offset, uint64_t length) {
-  return FetchParts(&ExtentReader::ReadPart, offset, length);
+Task<ExtentReader::Result> ExtentReader::ReadRange(uint64_t offset, uint64_t length, Route route) {
+  return FetchParts(&ExtentReader::ReadPart, offset, length, route);
 }
 
 Task<absl::StatusOr<uint32_t>> ExtentReader::FetchChecksum(uint64_t offset, uint64_t length) {
-  const Result result = co_await FetchParts(&ExtentReader::CheckPart, offset, length);
+  const Result result = co_await FetchParts(&ExtentReader::CheckPart, offset, length, {});
   CO_RETURN_IF_ERROR(result.status);
   co_return result.crc32c;
 }
 
 Task<ExtentReader::Result> ExtentReader::FetchParts(PartFetcher fetch_part, uint64_t offset,
-                                                    uint64_t length) {
-  const TimePoint start_time = context_.runtime.GetTime();
+                                                    uint64_t length, Route route) {
   Result result;
   std::vector<Buffer> buffers;
   for (const uint64_t end = offset + length; offset < end;) {
-    absl::StatusOr<Part> part = co_await FetchPartWithRetries(fetch_part, offset, end - offset);
+    absl::StatusOr<Part> part =
+        co_await FetchPartWithRetries(fetch_part, offset, end - offset, route);
     if (!part.ok()) {
       result.status = part.status();
       break;
     }
     has_made_progress_ = true;
     progress_deadline_ = context_.GetDeadline();
-    fetched_bytes_ += part->data.size();
     result.crc32c = CombineCrc32c(result.crc32c, part->crc32c, part->length);
     buffers.push_back(std::move(part->data));
     offset += part->length;
   }
   result.data = Buffer::Concatenate(buffers);
-  result.latency = context_.runtime.GetTime() - start_time;
   co_return result;
 }
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(PartFetcher fetch_part,
                                                                             uint64_t offset,
-                                                                            uint64_t length) {
+                                                                            uint64_t length,
+                                                                            Route route) {
   TimePoint deadline = context_.GetDeadline();
   Backoff backoff(kMaxRefusalBackoff);
   ExtentPointer damaged_extent;
@@ -90,7 +96,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     const uint64_t chunk_offset = extent->extent().chunk_offset() + offset - extent->file_offset();
     const uint64_t part_length = std::min(length, GetExtentEnd(*extent) - offset);
     absl::StatusOr<Part> part =
-        co_await (this->*fetch_part)(extent, chunk_offset, part_length, deadline);
+        co_await (this->*fetch_part)(extent, chunk_offset, part_length, deadline, route);
     if (part.ok()) timeout_factor_ = 1;
     if (part.ok() || is_cancelled_) co_return part;
 
@@ -135,8 +141,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
 
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer extent,
                                                                 uint64_t chunk_offset,
-                                                                uint64_t length,
-                                                                TimePoint deadline) {
+                                                                uint64_t length, TimePoint deadline,
+                                                                Route route) {
   const ChunkId chunk_id = extent->extent().chunk_id();
   if (chunk_id == 0) {
     co_return Part{Buffer::AllocateZeroed(length), length, ComputeZerosCrc32c(length)};
@@ -147,21 +153,26 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       chunk_offset >= preference->run_start + kMinRunBytes) {
     preferences_.erase(preference);
   }
-  if (FindPreference(chunk_id) == preferences_.end() && !IsFast()) {
+  if (FindPreference(chunk_id) == preferences_.end() && route.disk_id == 0) {
     std::vector<size_t> indexes =
         context_.read_health.ListProbeCandidates(extent->replicas(), length);
     if (indexes.size() > 1)
       co_await ProbeReplicas(extent, {chunk_offset, length}, std::move(indexes));
   }
-  const std::vector<size_t> order = RankReplicas(*extent, chunk_offset);
+  const std::vector<size_t> order =
+      route.disk_id == 0 ? RankReplicas(*extent, chunk_offset)
+                         : context_.read_health.RankReplicas(extent->replicas(), route.disk_id);
   const ReplicaRead read{.extent = extent,
                          .chunk_range = {chunk_offset, length},
                          .deadline = deadline,
-                         .uses_fetch_workers = IsFast(),
+                         .uses_fetch_workers = route.uses_fetch_workers,
                          .is_continuation = has_made_progress_,
                          .timeout_factor = timeout_factor_};
+  const TimePoint start_time = context_.runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const HedgedReadResult result,
                       co_await ReadWithHedges(context_, read, order, is_cancelled_));
+  RecordPath(context_, extent->replicas(result.replica_index), result.range,
+             context_.runtime.GetTime() - start_time);
   if (const auto preference = FindPreference(chunk_id);
       preference != preferences_.end() && result.replica_index != order.front()) {
     preference->disk_id = extent->replicas(result.replica_index).disk_id();
@@ -172,7 +183,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
 Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer extent,
                                                                  uint64_t chunk_offset,
                                                                  uint64_t length,
-                                                                 TimePoint deadline) {
+                                                                 TimePoint deadline, Route route) {
   if (extent->extent().chunk_id() == 0) co_return Part{{}, length, ComputeZerosCrc32c(length)};
   if (extent->extent().has_crc32c() && length == extent->extent().length()) {
     co_return Part{{}, length, extent->extent().crc32c()};
@@ -200,15 +211,10 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::CheckPart(ExtentPointer e
       !extent->omits_decoders();
   if (errors.HasTransientError() && !has_decoders) co_return errors.MergeErrors();
   // The replicas may be damaged in different blocks, which only a read can get around.
-  CO_ASSIGN_OR_RETURN(const Part part, co_await ReadPart(extent, chunk_offset,
-                                                         std::min(length, kFrameBytes), deadline));
+  CO_ASSIGN_OR_RETURN(
+      const Part part,
+      co_await ReadPart(extent, chunk_offset, std::min(length, kFrameBytes), deadline, route));
   co_return Part{{}, part.length, part.crc32c};
-}
-
-bool ExtentReader::IsFast() const {
-  return fetched_bytes_ >= kMinFastBytes &&
-         static_cast<double>(fetched_bytes_) >=
-             kMinFastBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
 }
 
 Task<> ExtentReader::ProbeReplicas(ExtentPointer extent, FileRange chunk_range,
@@ -233,8 +239,6 @@ std::deque<ExtentReader::Preference>::iterator ExtentReader::AddPreference(Prefe
 
 std::vector<size_t> ExtentReader::RankReplicas(const proto::LocatedExtent& extent,
                                                uint64_t chunk_offset) {
-  if (IsFast())
-    return context_.read_health.RankReplicas(extent.replicas(), /*preferred_disk_id=*/0);
   const ChunkId chunk_id = extent.extent().chunk_id();
   auto preference = FindPreference(chunk_id);
   if (preference == preferences_.end()) {

@@ -22,7 +22,13 @@ class ExtentReader {
     uint32_t crc32c = 0;
     // Not OK if `data` is short.
     absl::Status status;
-    Duration latency{};
+  };
+
+  struct Route {
+    // The disk to try first. If it is zero, the reads of a chunk keep to one disk, or to one disk
+    // for each long run if that disk cannot keep up.
+    DiskId disk_id;
+    bool uses_fetch_workers;
   };
 
   // Reads stay below `end_offset`, which is within the file.
@@ -30,11 +36,10 @@ class ExtentReader {
       : context_(context),
         extents_(std::move(extents)),
         end_offset_(end_offset),
-        start_time_(context.runtime.GetTime()),
         probe_mutex_(context.runtime, 1) {}
 
   // `length` is at most kMaxFrameBytes. Calls may be concurrent.
-  Task<Result> ReadRange(uint64_t offset, uint64_t length);
+  Task<Result> ReadRange(uint64_t offset, uint64_t length, Route route = {});
 
   // Returns the CRC32C of a range from the checksums that its replicas store.
   Task<absl::StatusOr<uint32_t>> FetchChecksum(uint64_t offset, uint64_t length);
@@ -60,25 +65,21 @@ class ExtentReader {
   using PartFetcher = Task<absl::StatusOr<Part>> (ExtentReader::*)(ExtentPointer extent,
                                                                    uint64_t chunk_offset,
                                                                    uint64_t length,
-                                                                   TimePoint deadline);
+                                                                   TimePoint deadline, Route route);
 
   // Fetches consecutive parts until they cover the range or one fails.
-  Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length);
+  Task<Result> FetchParts(PartFetcher fetch_part, uint64_t offset, uint64_t length, Route route);
   // Retries, with fresh locations, until the timeout or until all replicas have proved damaged.
   Task<absl::StatusOr<Part>> FetchPartWithRetries(PartFetcher fetch_part, uint64_t offset,
-                                                  uint64_t length);
+                                                  uint64_t length, Route route);
 
   // These try each replica, and fail as ReplicaErrors::MergeErrors() describes.
   Task<absl::StatusOr<Part>> ReadPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
-                                      TimePoint deadline);
+                                      TimePoint deadline, Route route);
   Task<absl::StatusOr<Part>> CheckPart(ExtentPointer extent, uint64_t chunk_offset, uint64_t length,
-                                       TimePoint deadline);
+                                       TimePoint deadline, Route route);
 
-  // A fast reader spreads its requests over all replicas, and over the fetch workers.
-  bool IsFast() const;
-
-  // Returns the replicas in the order in which to try them. Unless the reader is fast, the reads of
-  // a chunk keep to one disk, or to one disk for each long run if that disk cannot keep up.
+  // Returns the replicas in the order in which a read without Route::disk_id tries them.
   std::vector<size_t> RankReplicas(const proto::LocatedExtent& extent, uint64_t chunk_offset);
 
   // Before the first slow read of a chunk, prefers the replica whose path has the shortest queues.
@@ -89,9 +90,7 @@ class ExtentReader {
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
   const uint64_t end_offset_;
-  const TimePoint start_time_;
   Semaphore probe_mutex_;
-  uint64_t fetched_bytes_ = 0;
   // The disks of the chunks that were read last.
   std::deque<Preference> preferences_;
   bool has_made_progress_ = false;

@@ -34,9 +34,10 @@ FetchWorkers::FetchWorkers(Runtime& runtime, const ClientConfig& config)
 
 FetchWorkers::~FetchWorkers() = default;
 
-Task<absl::StatusOr<VerifiedRange>> FetchWorkers::FetchRange(size_t replica_index,
-                                                             ChunkFetch fetch) {
-  std::unique_ptr<Worker>& slot = workers_[replica_index % workers_.size()];
+Task<absl::StatusOr<VerifiedRange>> FetchWorkers::FetchRange(ChunkFetch fetch) {
+  const size_t next_index = worker_indexes_.size() % workers_.size();
+  std::unique_ptr<Worker>& slot =
+      workers_[worker_indexes_.try_emplace(fetch.address, next_index).first->second];
   try {
     if (!slot) slot = std::make_unique<Worker>(rpc_options_);
   } catch (const std::system_error&) {

@@ -3,6 +3,8 @@
 #include <array>
 #include <memory>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/read/chunk_fetch.h"
 #include "rackfs/client_config.h"
 
@@ -17,9 +19,9 @@ class FetchWorkers {
   FetchWorkers(Runtime& runtime, const ClientConfig& config);
   ~FetchWorkers();
 
-  // Runs FetchChunkRange() on the worker of `replica_index`, which starts at its first use. The
-  // requests for one replica therefore stay in order.
-  Task<absl::StatusOr<VerifiedRange>> FetchRange(size_t replica_index, ChunkFetch fetch);
+  // Runs FetchChunkRange() on a worker, which starts at its first use. Each server is assigned to
+  // one worker, so that its requests share a connection and stay in order.
+  Task<absl::StatusOr<VerifiedRange>> FetchRange(ChunkFetch fetch);
 
   // Joins the threads. Requires that `runtime` has shut down.
   void Stop();
@@ -30,6 +32,7 @@ class FetchWorkers {
   Runtime& runtime_;
   const RpcClientOptions rpc_options_;
   std::array<std::unique_ptr<Worker>, kReplicaCount> workers_;
+  absl::flat_hash_map<Address, size_t> worker_indexes_;
   // Fetches on `runtime_` while the process lacks the descriptors or the thread for a worker.
   std::unique_ptr<RpcClient> fallback_rpc_;
 };

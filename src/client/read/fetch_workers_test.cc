@@ -17,15 +17,16 @@ class FetchWorkersTest : public ::testing::Test {
   std::vector<Task<absl::StatusOr<VerifiedRange>>> CreateFetches(size_t count) {
     std::vector<Task<absl::StatusOr<VerifiedRange>>> fetches;
     while (fetches.size() < count) {
-      fetches.push_back(workers_.FetchRange(
-          fetches.size(),
-          {.address = port_.address, .options = {.deadline = runtime_.GetTime() + 1min}}));
+      fetches.push_back(
+          workers_.FetchRange({.address = ports_[fetches.size() % ports_.size()].address,
+                               .options = {.deadline = runtime_.GetTime() + 1min}}));
     }
     return fetches;
   }
 
-  // Refuses connections.
-  const LoopbackSocket port_ = ReserveLoopbackPort();
+  // These refuse connections.
+  const std::array<LoopbackSocket, 3> ports_ = {ReserveLoopbackPort(), ReserveLoopbackPort(),
+                                                ReserveLoopbackPort()};
   LinuxRuntime runtime_;
   FetchWorkers workers_{runtime_, {.access_key = "key", .secret_key = std::string(32, 's')}};
 };

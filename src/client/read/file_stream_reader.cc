@@ -2,157 +2,203 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 
 #include "client/read/extent_reader.h"
-#include "common/client_buffer_limits.h"
+#include "client/read/read_window.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
 
-// The read-ahead window grows by each piece for which the application had to wait. It shrinks
-// instead if the piece took longer than this, because more read-ahead would only lengthen a queue.
-constexpr Duration kMaxPieceLatency = 1s;
-constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
-constexpr size_t kMaxPieceCount = 64;
-
-// From this window on, the pieces of a stream below this rate have kMaxFrameBytes, which amortizes
-// the seek of a spinning disk but would slow a faster stream. See journal/spinning-disks.md.
-constexpr double kMaxLargePieceBytesPerSecond = 200e6;
-constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
+// These bound the state of a narrow and of a wide stream in a file of tiny extents.
+constexpr size_t kMaxNarrowRunCount = 64;
+constexpr size_t kMaxWideRunCount = 256;
 
 // Divides a range into pieces of one request each, and fetches several ahead of the application.
-class FileStreamReader : public StreamReader {
+class FileStreamReader : public StreamReader,
+                         public std::enable_shared_from_this<FileStreamReader> {
  public:
-  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range,
-                   RequestAdmitter::Ticket ticket)
+  FileStreamReader(ClientContext& context, std::shared_ptr<ExtentCache> extents, FileRange range)
       : context_(context),
         extents_(std::move(extents)),
-        start_time_(context.runtime.GetTime()),
-        start_offset_(range.offset),
         end_offset_(GetRangeEnd(range, extents_->GetFileInfo().size)),
         replicas_(std::make_shared<ExtentReader>(context, extents_, end_offset_)),
         call_order_(context.runtime, 1),
         read_offset_(range.offset),
-        fetch_offset_(range.offset),
-        ticket_(std::move(ticket)) {
-    ++context_.memory.read_stream_count;
-    ReadAhead();
-    ticket_.reset();
-  }
+        window_(context) {}
 
-  ~FileStreamReader() override {
-    --context_.memory.read_stream_count;
-    replicas_->Cancel();
-  }
+  ~FileStreamReader() override { replicas_->Cancel(); }
 
   const FileInfo& GetFileInfo() const override { return extents_->GetFileInfo(); }
 
   Task<absl::StatusOr<Buffer>> ReadNext() override {
     const Semaphore::Permit turn = co_await call_order_.Acquire();
     if (status_.ok() && read_offset_ == end_offset_) co_return Buffer();
-    if (status_.ok() && pieces_.empty()) status_ = co_await StartDemandedPiece();
+    if (status_.ok() && !HasNextPiece()) status_ = co_await StartDemandedPiece();
     CO_RETURN_IF_ERROR(status_);
-    if (!pieces_.front().result.IsSet() && !is_queueing_) {
-      window_bytes_ = std::min(kMaxReadWindowBytes, window_bytes_ + pieces_.front().length);
-    }
+    // References to the elements of a deque survive insertions at its ends.
+    Run& run = runs_.front();
+    if (!run.pieces.front().result.IsSet()) window_.RecordWait(run.pieces.front().length);
     ReadAhead();
-    ExtentReader::Result result = *co_await pieces_.front().result.TakeValue();
-    is_queueing_ = result.latency > kMaxPieceLatency;
-    if (is_queueing_) {
-      window_bytes_ -= std::min(window_bytes_ - kFrameBytes, pieces_.front().length / 2);
-    }
+    ExtentReader::Result result = *co_await run.pieces.front().result.TakeValue();
     status_ = result.status;
-    if (absl::Status status = VerifyExtentChecksum(*pieces_.front().extent, result); !status.ok()) {
+    if (absl::Status status = VerifyExtentChecksum(*run.extent, result); !status.ok()) {
       status_ = std::move(status);
       result.data = {};
     }
-    pieces_.pop_front();
+    run.pieces.pop_front();
     read_offset_ += result.data.size();
     if (status_.ok()) {
+      if (read_offset_ == run.end_offset) runs_.pop_front();
       ReadAhead();
     } else {
       replicas_->Cancel();
-      pieces_.clear();
+      runs_.clear();
     }
     if (result.data.empty()) co_return status_;
     co_return std::move(result.data);
   }
 
+  // The pieces of the first window hold `ticket` until they are fetched.
+  void StartFirstWindow(RequestAdmitter::Ticket ticket) {
+    ticket_ = std::move(ticket);
+    ReadAhead();
+    ticket_.reset();
+  }
+
  private:
   struct Piece {
-    ExtentPointer extent;
     uint64_t length;
     // Shared with the fetch, which can outlive the stream.
-    std::shared_ptr<Semaphore::Permit> memory;
+    std::shared_ptr<void> memory;
     Promise<ExtentReader::Result> result;
   };
 
-  uint64_t GetWindowBytes() const {
-    // Pieces hold their memory while they wait for bandwidth.
-    return std::min({window_bytes_, 2 * context_.GetStepBytes(window_bytes_),
-                     MemoryBudget::kReadAheadBytes / context_.memory.read_stream_count});
-  }
+  // The part of one extent that the application has not taken. `pieces` ends at `fetch_offset`.
+  struct Run {
+    bool IsHole() const { return extent->extent().chunk_id() == 0; }
 
-  // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
-  uint64_t GetPieceLength(const proto::LocatedExtent& extent) const {
-    const bool is_slow =
-        static_cast<double>(read_offset_ - start_offset_) <
-        kMaxLargePieceBytesPerSecond * ToSeconds(context_.runtime.GetTime() - start_time_);
-    const bool is_seek_bound =
-        read_offset_ > start_offset_ && context_.read_health.PrefersLargeReads();
-    const uint64_t max_length = context_.GetStepBytes(
-        is_slow && (is_seek_bound || GetWindowBytes() >= kMinLargePieceWindowBytes) ? kMaxFrameBytes
-                                                                                    : kFrameBytes);
-    const uint64_t remaining_bytes = std::min(GetExtentEnd(extent), end_offset_) - fetch_offset_;
-    if (remaining_bytes <= max_length) return remaining_bytes;
-    const uint64_t chunk_offset =
-        extent.extent().chunk_offset() + fetch_offset_ - extent.file_offset();
-    return max_length - chunk_offset % std::min(max_length, kFrameBytes);
-  }
+    ExtentPointer extent;
+    uint64_t fetch_offset;
+    uint64_t end_offset;
+    std::deque<Piece> pieces;
+  };
 
+  // Starts the pieces that the window permits, the earliest first.
   void ReadAhead() {
-    const uint64_t window_bytes = GetWindowBytes();
-    while (fetch_offset_ < end_offset_ && fetch_offset_ - read_offset_ < window_bytes &&
-           pieces_.size() < kMaxPieceCount) {
-      ExtentPointer extent = extents_->FindExtent(fetch_offset_);
-      if (!extent) break;
-      const uint64_t length = GetPieceLength(*extent);
-      Semaphore::Permit permit = context_.memory.read_ahead.TryAcquire(length);
-      if (!permit) break;
-      StartPiece(std::move(extent), length, std::move(permit));
+    for (size_t index = 0; status_.ok() && window_.HasCapacity(); ++index) {
+      if (index == runs_.size() && !TryAddRun()) return;
+      if (!StartPieces(runs_[index])) return;
     }
   }
 
+  bool HasNextPiece() const { return !runs_.empty() && !runs_.front().pieces.empty(); }
+
+  void AddRun(ExtentPointer extent, uint64_t offset) {
+    const uint64_t end_offset = std::min(GetExtentEnd(*extent), end_offset_);
+    runs_.push_back({std::move(extent), offset, end_offset});
+  }
+
+  bool TryAddRun() {
+    const uint64_t offset = runs_.empty() ? read_offset_ : runs_.back().end_offset;
+    if (offset == end_offset_ || offset - read_offset_ >= window_.GetWindowBytes() ||
+        runs_.size() >= (window_.IsWide() ? kMaxWideRunCount : kMaxNarrowRunCount)) {
+      return false;
+    }
+    if (ExtentPointer extent = extents_->FindExtent(offset)) {
+      AddRun(std::move(extent), offset);
+      return true;
+    }
+    // A wide stream would otherwise drain its window at the end of each lookup.
+    if (window_.IsWide() && std::exchange(last_lookup_offset_, offset) != offset) {
+      context_.runtime.Spawn(PrefetchExtent(extents_, offset, end_offset_));
+    }
+    return false;
+  }
+
+  static Task<> PrefetchExtent(std::shared_ptr<ExtentCache> extents, uint64_t offset,
+                               uint64_t end_offset) {
+    // StartDemandedPiece() repeats a failed lookup.
+    (co_await extents->ResolveExtent(offset, end_offset, {.is_continuation = true})).IgnoreError();
+  }
+
+  // Pieces end at multiples of kFrameBytes in the chunk, unless one request can take the rest.
+  uint64_t GetPieceLength(const Run& run) const {
+    const uint64_t max_length = window_.GetMaxPieceBytes();
+    const uint64_t remaining_bytes = run.end_offset - run.fetch_offset;
+    if (remaining_bytes <= max_length) return remaining_bytes;
+    const uint64_t chunk_offset =
+        run.extent->extent().chunk_offset() + run.fetch_offset - run.extent->file_offset();
+    return max_length - chunk_offset % std::min(max_length, kFrameBytes);
+  }
+
+  // Returns false if no later run can start a piece either.
+  bool StartPieces(Run& run) {
+    while (run.fetch_offset < run.end_offset) {
+      const uint64_t distance = run.fetch_offset - read_offset_;
+      const bool is_near = distance < window_.GetNarrowWindowBytes();
+      const bool may_use_wide_memory = window_.IsWide() && distance < window_.GetWindowBytes();
+      if (!(is_near || may_use_wide_memory) || !window_.HasCapacity()) return false;
+      // Zeros need no early start.
+      if (run.IsHole() && !is_near) return true;
+      const std::optional<DiskId> disk_id = window_.ChooseDisk(*run.extent);
+      if (!disk_id) return true;
+      const uint64_t length = GetPieceLength(run);
+      std::shared_ptr<void> memory;
+      if (may_use_wide_memory) memory = context_.memory.TryAcquireWideBytes(length);
+      if (!memory && is_near) memory = context_.memory.read_ahead.TryAcquire(length);
+      if (!memory) return false;
+      StartPiece(run, length, *disk_id, std::move(memory));
+    }
+    return true;
+  }
+
+  // ReadAhead() can run during each suspension.
   Task<absl::Status> StartDemandedPiece() {
-    CO_ASSIGN_OR_RETURN(
-        ExtentPointer extent,
-        co_await extents_->ResolveExtent(fetch_offset_, end_offset_, {.is_continuation = true}));
+    if (runs_.empty()) {
+      CO_ASSIGN_OR_RETURN(
+          ExtentPointer extent,
+          co_await extents_->ResolveExtent(read_offset_, end_offset_, {.is_continuation = true}));
+      if (runs_.empty()) AddRun(std::move(extent), read_offset_);
+    }
     ReadAhead();
-    if (!pieces_.empty()) co_return absl::OkStatus();
-    const uint64_t length = std::min(kFrameBytes, GetPieceLength(*extent));
+    if (HasNextPiece()) co_return absl::OkStatus();
+    const uint64_t length = std::min(kFrameBytes, GetPieceLength(runs_.front()));
     CO_ASSIGN_OR_RETURN(
         Semaphore::Permit permit,
         co_await context_.memory.demand_reads.AcquireBytes(length, replicas_->HasMadeProgress()));
-    StartPiece(std::move(extent), length, std::move(permit));
+    if (!HasNextPiece()) StartPiece(runs_.front(), length, /*disk_id=*/0, std::move(permit));
     co_return absl::OkStatus();
   }
 
-  void StartPiece(ExtentPointer extent, uint64_t length, Semaphore::Permit permit) {
-    auto memory = std::make_shared<Semaphore::Permit>(std::move(permit));
-    const bool is_hole = extent->extent().chunk_id() == 0;
-    auto result = StartTask(context_.runtime, FetchPiece(context_, replicas_, memory, ticket_,
-                                                         {fetch_offset_, length}, is_hole));
-    pieces_.push_back({std::move(extent), length, std::move(memory), std::move(result)});
-    fetch_offset_ += length;
+  void StartPiece(Run& run, uint64_t length, DiskId disk_id, std::shared_ptr<void> memory) {
+    std::optional<ReadWindow::Fetch> fetch;
+    if (!run.IsHole()) fetch = window_.StartFetch(disk_id, length);
+    auto result =
+        StartTask(context_.runtime, FetchPiece(context_, weak_from_this(), replicas_, memory,
+                                               ticket_, {run.fetch_offset, length}, fetch));
+    run.pieces.push_back({length, std::move(memory), std::move(result)});
+    run.fetch_offset += length;
   }
 
-  static Task<ExtentReader::Result> FetchPiece(
-      ClientContext& context, std::shared_ptr<ExtentReader> replicas,
-      [[maybe_unused]] std::shared_ptr<Semaphore::Permit> memory,
-      [[maybe_unused]] RequestAdmitter::Ticket ticket, FileRange range, bool is_hole) {
-    if (!is_hole) co_await context.WaitForBandwidth(range.length);
-    co_return co_await replicas->ReadRange(range.offset, range.length);
+  // `fetch` is empty for a hole.
+  static Task<ExtentReader::Result> FetchPiece(ClientContext& context,
+                                               std::weak_ptr<FileStreamReader> weak_stream,
+                                               std::shared_ptr<ExtentReader> replicas,
+                                               [[maybe_unused]] std::shared_ptr<void> memory,
+                                               [[maybe_unused]] RequestAdmitter::Ticket ticket,
+                                               FileRange range,
+                                               std::optional<ReadWindow::Fetch> fetch) {
+    if (!fetch) co_return co_await replicas->ReadRange(range.offset, range.length);
+    co_await context.WaitForBandwidth(range.length);
+    ExtentReader::Result result =
+        co_await replicas->ReadRange(range.offset, range.length, fetch->route);
+    if (const std::shared_ptr<FileStreamReader> stream = weak_stream.lock()) {
+      stream->window_.FinishFetch(*fetch, result.data.size());
+      if (stream->window_.IsWide() && result.status.ok()) stream->ReadAhead();
+    }
+    co_return result;
   }
 
   // Compares the bytes of an extent that is read whole with the CRC that its writer committed.
@@ -186,20 +232,17 @@ class FileStreamReader : public StreamReader {
 
   ClientContext& context_;
   const std::shared_ptr<ExtentCache> extents_;
-  const TimePoint start_time_;
-  const uint64_t start_offset_;
   const uint64_t end_offset_;
   const std::shared_ptr<ExtentReader> replicas_;
   Semaphore call_order_;
   absl::Status status_;
-  // `pieces_` covers [read_offset_, fetch_offset_).
   uint64_t read_offset_;
-  uint64_t fetch_offset_;
-  // Set only during the construction.
+  // Consecutive, from `read_offset_` on.
+  std::deque<Run> runs_;
+  ReadWindow window_;
+  // Set only during StartFirstWindow().
   RequestAdmitter::Ticket ticket_;
-  std::deque<Piece> pieces_;
-  uint64_t window_bytes_ = kInitialWindowBytes;
-  bool is_queueing_ = false;
+  std::optional<uint64_t> last_lookup_offset_;
   std::optional<CheckedExtent> checked_extent_;
 };
 
@@ -208,7 +251,9 @@ class FileStreamReader : public StreamReader {
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
                                                  FileRange range, RequestAdmitter::Ticket ticket) {
-  return std::make_shared<FileStreamReader>(context, std::move(extents), range, std::move(ticket));
+  auto reader = std::make_shared<FileStreamReader>(context, std::move(extents), range);
+  reader->StartFirstWindow(std::move(ticket));
+  return reader;
 }
 
 }  // namespace rackfs

@@ -39,9 +39,14 @@ std::vector<size_t> ReadHealth::ListProbeCandidates(const ReplicaLocations& repl
                                                     uint64_t length) {
   const LatencyEstimator& estimator = GetEstimator(length);
   if (length <= kMaxSmallReadBytes || !estimator.HasSample() ||
-      estimator.GetMean() < kMinProbedReadLatency || replicas.empty()) {
+      estimator.GetMean() < kMinProbedReadLatency) {
     return {};
   }
+  return ListUsableReplicas(replicas);
+}
+
+std::vector<size_t> ReadHealth::ListUsableReplicas(const ReplicaLocations& replicas) {
+  if (replicas.empty()) return {};
   std::vector<size_t> indexes = RankReplicas(replicas, /*preferred_disk_id=*/0);
   std::erase_if(indexes, [&, best_index = indexes.front()](size_t index) {
     const proto::ReplicaLocation& replica = replicas[static_cast<int>(index)];
@@ -84,10 +89,11 @@ void ReadHealth::RecordStart(DiskId disk_id) {
 }
 
 void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length,
-                               Duration latency) {
+                               Duration latency, Duration initial_hedge_delay) {
   LatencyEstimator& estimator = GetEstimator(length);
-  // The limit keeps one slow disk from raising the hedge delay to its own latency.
-  estimator.RecordLatency(std::min(latency, 2 * GetHedgeDelay(length)));
+  // The limit keeps one slow disk from raising the hedge delay to its own latency. With the
+  // present delay, it would double at each of the reads that have queued for that disk.
+  estimator.RecordLatency(std::min(latency, 2 * initial_hedge_delay));
   Disk& disk = disks_[replica.disk_id()];
   --disk.pending_count;
   disk.progress_time = disk.sample_time = runtime_.GetTime();

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include "client/retry.h"
+#include "client/transfer_width.h"
 #include "common/identifiers.h"
 #include "proto/common.pb.h"
 #include "runtime/runtime.h"
@@ -28,20 +29,28 @@ class ReadHealth {
   // comes first unless it is suspect or has failed.
   std::vector<size_t> RankReplicas(const ReplicaLocations& replicas, DiskId preferred_disk_id);
 
-  // Returns the indexes of the best of `replicas` and of the others that are not slow, if reads of
-  // `length` bytes take so long that probing them first costs little. Otherwise returns none.
+  // Returns the indexes of the best of `replicas` and of the others that are not slow, best first.
+  std::vector<size_t> ListUsableReplicas(const ReplicaLocations& replicas);
+
+  // Returns ListUsableReplicas() if reads of `length` bytes take so long that probing them first
+  // costs little. Otherwise returns none.
   std::vector<size_t> ListProbeCandidates(const ReplicaLocations& replicas, uint64_t length);
 
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
-  void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency);
+  void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency,
+                     Duration initial_hedge_delay);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
   // As in the latest ReadChunkResponse.
   void SetPrefersLargeReads(bool prefers_large_reads) {
     prefers_large_reads_ = prefers_large_reads;
   }
+  void SetHasSeeks(bool has_seeks) { has_seeks_ = has_seeks; }
+  bool HasSeeks() const { return has_seeks_; }
   bool PrefersLargeReads() const { return prefers_large_reads_; }
+
+  PathEstimator& GetPath() { return path_; }
 
   uint32_t GetPendingCount(DiskId disk_id) { return disks_[disk_id].pending_count; }
 
@@ -74,11 +83,13 @@ class ReadHealth {
 
   Runtime& runtime_;
   std::string local_rack_;
+  PathEstimator path_;
   absl::btree_map<DiskId, Disk> disks_;
   LatencyEstimator small_read_latency_{100ms};
   LatencyEstimator large_read_latency_{200ms};
   TimePoint next_link_hedge_time_ = TimePoint::min();
   bool prefers_large_reads_ = false;
+  bool has_seeks_ = false;
 };
 
 }  // namespace rackfs

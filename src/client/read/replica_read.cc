@@ -38,8 +38,8 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_is_continuation(read.is_continuation && read.GetLane() == kLargeReadLane);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
-  const Duration timeout =
-      read.timeout_factor * std::max(kMinCallTimeout, 32 * health.GetHedgeDelay(length));
+  const Duration hedge_delay = health.GetHedgeDelay(length);
+  const Duration timeout = read.timeout_factor * std::max(kMinCallTimeout, 32 * hedge_delay);
   ChunkFetch fetch{.address = replica.address(),
                    .chunk_id = chunk_id,
                    .request = std::move(request),
@@ -48,14 +48,14 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
                                .silence_timeout = kDefaultSilenceTimeout,
                                .max_extension = kMaxTransferTime}};
   auto call = read.uses_fetch_workers && context.fetch_workers != nullptr
-                  ? context.fetch_workers->FetchRange(replica_index, std::move(fetch))
+                  ? context.fetch_workers->FetchRange(std::move(fetch))
                   : FetchChunkRange(context.rpc, std::move(fetch));
   const absl::StatusOr<VerifiedRange> reply = co_await call;
   if (!reply.ok()) {
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();
   }
-  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time);
+  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time, hedge_delay);
   health.SetPrefersLargeReads(reply->prefers_large_reads);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();

@@ -27,20 +27,24 @@ Buffer AddPageChecksums(const Buffer& data) {
 
 class MappedSource final : public UploadSource {
  public:
-  // Each read first calls `prepare_read` with its offset, and fails with its error.
-  MappedSource(const Buffer& content, std::function<absl::Status(uint64_t)> prepare_read)
-      : content_(content), prepare_read_(std::move(prepare_read)) {}
+  // Each read waits until the earlier bytes are committed, calls `prepare_read` with its offset,
+  // and fails with its error.
+  MappedSource(Runtime& runtime, const Buffer& content,
+               std::function<absl::Status(uint64_t)> prepare_read)
+      : runtime_(runtime), content_(content), prepare_read_(std::move(prepare_read)) {}
 
   Description GetDescription() const override {
     return {.name = "source", .size = content_.size(), .needs_verification = true};
   }
   absl::StatusOr<std::string> GetFingerprint() const override { return ""; }
   Task<absl::StatusOr<Buffer>> ReadBytes(uint64_t offset, uint64_t length) override {
+    co_await runtime_.Sleep(1s);
     CO_RETURN_IF_ERROR(prepare_read_(offset));
     co_return content_.Slice(offset, length);
   }
 
  private:
+  Runtime& runtime_;
   const Buffer& content_;
   const std::function<absl::Status(uint64_t)> prepare_read_;
 };
@@ -53,10 +57,11 @@ class SourceVerificationTest : public ClientCoreTest {
   // Calls `on_half` when the upload first reads the second half of the source.
   absl::Status RunUpload(const std::string& identity,
                          std::function<absl::Status()> on_half = nullptr) {
-    MappedSource& source = sources_.emplace_back(content_, [=](uint64_t offset) mutable {
-      return offset == kFileBytes / 2 && on_half ? std::exchange(on_half, nullptr)()
-                                                 : absl::OkStatus();
-    });
+    MappedSource& source =
+        sources_.emplace_back(core_.GetRuntime(), content_, [=](uint64_t offset) mutable {
+          return offset == kFileBytes / 2 && on_half ? std::exchange(on_half, nullptr)()
+                                                     : absl::OkStatus();
+        });
     const TransferContext context = {executor_,
                                      {.min_resumable_bytes = 1},
                                      {.worker_count = 1,

@@ -38,6 +38,12 @@ absl::Status TransferState::RecordProgress(uint64_t byte_count, bool is_resumed)
   return status_;
 }
 
+absl::Status TransferState::RecordStatus(const absl::Status& status) {
+  const MutexLock lock(mutex_);
+  status_.Update(status);
+  return status_;
+}
+
 Task<absl::Status> TransferState::TransferRanges(std::vector<FileRange> ranges, uint64_t file_size,
                                                  SegmentFunction transfer_segment) {
   const std::vector<FileRange> segments = DivideIntoSegments(ranges, file_size, context_.tuning);

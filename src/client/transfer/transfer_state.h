@@ -17,13 +17,16 @@
 namespace rackfs {
 
 struct TransferTuning {
+  // The concurrent segments of a download, and those with which an upload starts.
   size_t worker_count = 4;
+  size_t max_upload_worker_count = 24;
   // The unit of reads from a local file.
   uint64_t buffer_bytes = 1 * kMiB;
   // A smaller file is uploaded through one writer, unless the upload is resumable.
   uint64_t min_parallel_bytes = 64 * kMiB;
   // An uploaded segment is contiguous in its chunks, so its size is also that of the extents.
   uint64_t min_segment_bytes = 32 * kMiB;
+  // Of a download.
   uint64_t max_segment_bytes = 1 * kGiB;
   // A resumed download compares the partial file with the source in units of this size.
   uint64_t comparison_bytes = 32 * kMiB;
@@ -50,6 +53,9 @@ class TransferState {
 
   // Reports progress. Returns an error if the transfer has been stopped or has failed.
   absl::Status RecordProgress(uint64_t byte_count, bool is_resumed = false);
+
+  // Keeps `status` unless there is an earlier error, and returns the first error.
+  absl::Status RecordStatus(const absl::Status& status);
 
   // Divides `ranges` of a file of `file_size` bytes into segments, for which concurrent workers
   // call `transfer_segment`. Returns the first error.

@@ -10,6 +10,7 @@
 #include <openssl/sha.h>
 
 #include "client/content_digest.h"
+#include "client/transfer/segment_scheduler.h"
 #include "client/write/file_stream_writer.h"
 #include "client/write/small_file_writer.h"
 #include "common/coverage_probe.h"
@@ -72,6 +73,15 @@ Task<absl::Status> ExpectPresentEntry(TransferExecutor& executor, PublishOptions
   co_return absl::OkStatus();
 }
 
+using RangeSource = SegmentScheduler::RangeSource;
+
+// Removes up to `max_bytes` from the start of `range`, which must outlive the task.
+Task<absl::StatusOr<FileRange>> TakePrefix(FileRange& range, uint64_t max_bytes) {
+  const FileRange prefix = {range.offset, std::min(max_bytes, range.length)};
+  range = {range.offset + prefix.length, range.length - prefix.length};
+  co_return prefix;
+}
+
 // The hash is not a CRC32C, which misses every change of a block that contains its own CRC32C.
 struct UploadedRange {
   FileRange range;
@@ -97,8 +107,12 @@ class Upload {
 
   Task<absl::StatusOr<FileInfo>> WriteSequentially(std::shared_ptr<StreamWriter> writer) {
     CO_RETURN_IF_ERROR(state_.RecordProgress(0));
+    FileRange remainder = {0, size_};
+    const RangeSource take_range = [&] {
+      return TakePrefix(remainder, context_.tuning.buffer_bytes);
+    };
     absl::StatusOr<FileInfo> file =
-        co_await WriteRange({0, size_}, std::move(writer), /*is_whole_file=*/true);
+        co_await WriteRange(take_range, std::move(writer), /*is_whole_file=*/true);
     if (file.ok()) co_return file;
     co_return DescribeInputState(file.status());
   }
@@ -194,37 +208,41 @@ class Upload {
         co_return absl::AbortedError(absl::StrFormat(
             "staged data keeps being lost: pass_count=%d offset=%d", pass_count, ranges[0].offset));
       }
-      const auto write_segment = [&](FileRange segment) { return WriteSegment(file_id, segment); };
-      CO_RETURN_IF_ERROR(co_await state_.TransferRanges(std::move(ranges), size_, write_segment));
+      SegmentScheduler scheduler(context_, state_, ranges,
+                                 std::bind_front(&Upload::WriteSegment, this, file_id));
+      CO_RETURN_IF_ERROR(co_await scheduler.WriteSegments());
     }
   }
 
-  Task<absl::Status> WriteSegment(FileId file_id, FileRange segment) {
-    const auto writer =
-        executor_.BindToRuntime(core_.OpenWriterAt(FileReference::FromId(file_id), segment.offset));
-    co_return (co_await WriteRange(segment, writer, /*is_whole_file=*/false)).status();
+  Task<absl::Status> WriteSegment(FileId file_id, uint64_t offset, RangeSource take_range) {
+    const auto writer = executor_.BindToRuntime(core_.OpenSegmentWriter(file_id, offset));
+    co_return (co_await WriteRange(std::move(take_range), writer, /*is_whole_file=*/false))
+        .status();
   }
 
-  Task<absl::StatusOr<FileInfo>> WriteRange(FileRange range, std::shared_ptr<StreamWriter> writer,
+  Task<absl::StatusOr<FileInfo>> WriteRange(RangeSource take_range,
+                                            std::shared_ptr<StreamWriter> writer,
                                             bool is_whole_file) {
-    absl::StatusOr<FileInfo> file = co_await CopyRange(range, writer, is_whole_file);
+    absl::StatusOr<FileInfo> file =
+        co_await CopyRange(std::move(take_range), writer, is_whole_file);
     // A stop request ends only the wait for a call of the writer, which would still publish.
     if (!file.ok()) co_await executor_.RunCleanup(FailWriter(std::move(writer), file.status()));
     co_return file;
   }
 
   // Reads each buffer while the writer takes the previous one, and closes the writer.
-  Task<absl::StatusOr<FileInfo>> CopyRange(FileRange range, std::shared_ptr<StreamWriter> writer,
+  Task<absl::StatusOr<FileInfo>> CopyRange(RangeSource take_range,
+                                           std::shared_ptr<StreamWriter> writer,
                                            bool is_whole_file) {
     std::optional<Task<absl::Status>> pending_write;
-    for (uint64_t offset = 0; offset < range.length;) {
-      const uint64_t length = std::min(context_.tuning.buffer_bytes, range.length - offset);
-      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadForUpload(range.offset + offset, length));
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const FileRange range, co_await take_range());
+      if (range.length == 0) break;
+      CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadForUpload(range.offset, range.length));
       if (pending_write) CO_RETURN_IF_ERROR(co_await *pending_write);
       pending_write = executor_.StartOperation(writer->Write(data), writer);
       CO_RETURN_IF_ERROR(state_.RecordProgress(data.size()));
-      if (data.size() < length) break;
-      offset += length;
+      if (data.size() < range.length) break;
     }
     if (is_whole_file && needs_verification_) CO_RETURN_IF_ERROR(co_await VerifySourceContent());
     CO_RETURN_IF_ERROR(CheckSourceUnchanged());

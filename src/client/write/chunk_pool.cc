@@ -29,8 +29,8 @@ constexpr Duration kLeaseReturnTimeout = 2s;
 
 OpenChunk::~OpenChunk() {
   writer->SetObserver(nullptr);
+  std::erase(pool.leases_, this);
   if (!is_sealed) pool.ReturnChunk(std::move(writer));
-  --pool.lease_count_;
   pool.lease_end_.NotifyAll();
 }
 
@@ -48,8 +48,9 @@ Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> ChunkPool::AcquireChunk(uint64_
       if (chunk->GetDurableLength() == 0 && chunks_.size() < batch_size_ / 2) {
         StartAllocation(context_.GetDeadline());
       }
-      ++lease_count_;
-      co_return std::make_shared<OpenChunk>(*this, std::move(chunk));
+      auto lease = std::make_shared<OpenChunk>(*this, std::move(chunk));
+      leases_.push_back(lease.get());
+      co_return lease;
     }
     // The margin lets an allocation that fails at the deadline report its cause.
     const TimePoint wait_deadline = deadline + context_.config.timeout / 8;
@@ -72,7 +73,7 @@ Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> ChunkPool::AcquireChunk(uint64_
 
 Task<bool> ChunkPool::WaitForReturnedChunk(TimePoint deadline) {
   if (!chunks_.empty()) co_return true;
-  if (lease_count_ <= idle_leases_.GetAcquiredCount()) co_return false;
+  if (leases_.size() <= idle_leases_.GetAcquiredCount()) co_return false;
   co_return co_await lease_end_.Wait(
       std::min(deadline, context_.runtime.GetTime() + kLeaseReturnTimeout));
 }
@@ -139,6 +140,12 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   allocation.set_count(std::clamp(waiter_count_ + spare_count, batch_size_, kMaxBatchSize));
   allocation.set_rack(context_.config.rack);
   allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
+  // Two chains through one disk are no faster than one, and the load that the masters know lags.
+  const std::vector<DiskId> busy_disk_ids = ListBusyDisks();
+  if (avoided_disk_ids.size() + busy_disk_ids.size() + (1 + allocation.count()) * kReplicaCount <=
+      cluster_disk_count_) {
+    allocation.mutable_avoided_disk_ids()->Add(busy_disk_ids.begin(), busy_disk_ids.end());
+  }
   // Chunks whose reply is lost are sealed when they have been idle.
   auto response = co_await context_.session.ApplyMutation(
       std::move(request), {.is_continuation = true, .deadline = deadline});
@@ -152,6 +159,7 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
         break;
       }
       chunk_capacity_ = chunk.capacity();
+      cluster_disk_count_ = chunk.cluster_disk_count();
       context_.write_health.RecordChain(chunk.replicas());
       chunks_.push_back(
           std::make_shared<ChunkWriter>(context_, std::move(chunk), allocation_time_));
@@ -159,6 +167,20 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   }
   is_allocating_ = false;
   allocation_end_.NotifyAll();
+}
+
+std::vector<DiskId> ChunkPool::ListBusyDisks() const {
+  std::vector<DiskId> disk_ids;
+  if (context_.memory.write_stream_count == 0 || leases_.size() > kMaxTransferWidth)
+    return disk_ids;
+  for (const OpenChunk* lease : leases_) {
+    // A full chunk leaves its disks soon.
+    if (!lease->writer->CanAppend(1)) continue;
+    for (const proto::ReplicaLocation& replica : lease->writer->GetChunk().replicas()) {
+      disk_ids.push_back(replica.disk_id());
+    }
+  }
+  return disk_ids;
 }
 
 void ChunkPool::UpdateBatchSize() {

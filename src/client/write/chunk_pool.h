@@ -48,6 +48,9 @@ class ChunkPool {
     return idle_leases_.TryAcquire(lease_count);
   }
 
+  // As in the latest allocation. Zero if it is unknown.
+  size_t GetClusterDiskCount() const { return cluster_disk_count_; }
+
  private:
   friend struct OpenChunk;
 
@@ -57,6 +60,8 @@ class ChunkPool {
   void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
   void StartAllocation(TimePoint deadline);
   Task<> AllocateChunks(TimePoint deadline);
+  // Returns the disks of the chunks that this client is streaming to.
+  std::vector<DiskId> ListBusyDisks() const;
   void UpdateBatchSize();
   void ReleaseChunk(ChunkWriter& chunk);
   void ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk);
@@ -66,7 +71,7 @@ class ChunkPool {
   ConditionVariable allocation_end_;
   ConditionVariable lease_end_;
   // Includes the idle leases.
-  size_t lease_count_ = 0;
+  std::vector<const OpenChunk*> leases_;
   Semaphore idle_leases_;
   // Taken from the front. Partly used chunks come first, the most recently used at the front.
   std::deque<std::shared_ptr<ChunkWriter>> chunks_;
@@ -76,6 +81,7 @@ class ChunkPool {
   TimePoint allocation_time_ = TimePoint::min();
   uint64_t batch_size_ = 1;
   uint64_t chunk_capacity_;
+  size_t cluster_disk_count_ = 0;
   std::vector<ChunkId> released_chunk_ids_;
 };
 

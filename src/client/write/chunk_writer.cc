@@ -24,6 +24,9 @@ constexpr Duration kWriteCallTimeout = 30s;
 // A new write fails with a refusal that it cannot retry within this fraction of its timeout.
 constexpr int kRefusalTimeDivisor = 4;
 
+// A chain that takes longer for a burst would hold a prefetched credit for too long.
+constexpr double kMaxPrefetchSeconds = 0.25;
+
 // A frame without an acknowledgement for this long causes a link check.
 constexpr Duration kLateFrameTime = 2s;
 constexpr Duration kLinkMonitorInterval = 500ms;
@@ -38,7 +41,7 @@ ChunkWriter::ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk,
       allocation_time_(allocation_time),
       accepts_slow_link_(context.write_health.HasSlowLink(chunk_.replicas())),
       sender_wakeup_(context.runtime),
-      window_bytes_(context.write_tuning.chain_window_bytes),
+      window_bytes_(GetMaxWindowBytes()),
       progress_time_(context.runtime.GetTime()) {}
 
 std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_continuation,
@@ -106,13 +109,27 @@ Task<> ChunkWriter::RunSender([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   is_sender_running_ = false;
 }
 
+uint64_t ChunkWriter::GetBurstBytes(uint64_t offset) const {
+  // The send window opens at the first acknowledgement, which a short burst gets sooner.
+  if (offset == 0 && context_.send_window.GetRate().GetDeliveredBytes() == 0 &&
+      GetSendEnd() >= kWriteBurstBytes) {
+    return kFrameBytes;
+  }
+  return std::min({GetSendEnd() - offset, context_.write_tuning.burst_bytes, window_bytes_,
+                   context_.send_window.GetLimitBytes()});
+}
+
+uint64_t ChunkWriter::GetMaxWindowBytes() const {
+  return context_.write_tuning.chain_window_bytes +
+         context_.send_window.GetPath().GetRoundTripBytes();
+}
+
 // The frames of a burst form one disk write.
 Task<> ChunkWriter::SendBurst() {
-  const WriteTuning& tuning = context_.write_tuning;
-  uint64_t byte_count = std::min({GetSendEnd() - sent_length_, tuning.burst_bytes, window_bytes_,
-                                  context_.send_window.GetLimitBytes()});
-  if (needs_credit_) byte_count = co_await AcquireCredit(byte_count);
+  uint64_t byte_count = GetBurstBytes(sent_length_);
+  if (needs_credit_) byte_count = co_await AcquireCredit();
   const uint64_t burst_end = sent_length_ + byte_count;
+  if (has_credit_ && status_.ok()) PrefetchCredit(burst_end);
   // A reply can lower `send_limit_` during each suspension.
   const auto has_more_frames = [&] { return sent_length_ < std::min(burst_end, send_limit_); };
   while (status_.ok() && refusal_.ok() && has_more_frames()) {
@@ -185,30 +202,57 @@ bool ChunkWriter::HasLateFrame() const {
          context_.runtime.GetTime() - (*frame)->send_time >= kLateFrameTime;
 }
 
-Task<uint64_t> ChunkWriter::AcquireCredit(uint64_t byte_count) {
+ChunkWriter::CreditRequest ChunkWriter::RequestCredit(uint64_t offset) {
   RACKFS_COVERAGE_PROBE("write.credit_requested");
+  const uint64_t byte_count = GetBurstBytes(offset);
   proto::AcquireCreditRequest request;
   request.set_write_token(chunk_.write_token());
-  request.set_offset(sent_length_);
+  request.set_offset(offset);
   request.set_length(byte_count);
   request.set_stall_timeout_ms(ToMilliseconds(context_.write_health.GetStallTimeout()));
   request.set_is_continuation(is_continuation_ || acknowledged_length_ > durable_length_);
-  // As a task, the request follows the preceding burst on the connection, so a credit is not held
-  // while that burst waits for the client's link.
-  const auto call =
+  // As a task, the request follows the frames that were sent before it on the connection, so a
+  // credit is not held while they wait for the client's link.
+  return {
+      offset, byte_count,
       StartTask(context_.runtime,
                 context_.rpc.Call(kAcquireCreditMethod, chunk_.replicas(0).address(),
-                                  std::move(request), MakeCallOptions(/*is_stream=*/true, {})));
+                                  std::move(request), MakeCallOptions(/*is_stream=*/true, {})))};
+}
+
+void ChunkWriter::PrefetchCredit(uint64_t burst_end) {
+  const uint64_t burst_bytes = context_.write_tuning.burst_bytes;
+  if (is_congested_ != false ||
+      rate_.GetBytesPerSecond() * kMaxPrefetchSeconds < static_cast<double>(burst_bytes)) {
+    return;
+  }
+  const auto frame = std::ranges::lower_bound(frames_, burst_end, {}, &ChunkFrame::offset);
+  if (frame == frames_.end() || (*frame)->offset + burst_bytes > GetSendEnd()) return;
+  RACKFS_COVERAGE_PROBE("write.credit_prefetched");
+  prefetched_credit_ = RequestCredit((*frame)->offset);
+}
+
+Task<uint64_t> ChunkWriter::AcquireCredit() {
+  std::optional<CreditRequest> request = std::exchange(prefetched_credit_, std::nullopt);
+  // After a refusal, the prefetched credit is for a later offset, and expires.
+  if (!request || request->offset != sent_length_) request = RequestCredit(sent_length_);
+  const uint64_t byte_count = request->byte_count;
   // The servers admit a request only into a queue that advances, and report a stalled disk, so the
   // wait counts as progress. For a first credit it does so for one timeout.
   credit_queue_deadline_ = has_credit_ ? kNoDeadline : context_.GetDeadline();
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
-  const auto reply = *co_await call.TakeValue();
+  const auto reply = *co_await request->call.TakeValue();
   credit_queue_deadline_.reset();
   has_credit_ = reply.ok();
   if (has_credit_) {
     delivery_time_ = context_.runtime.GetTime();
     is_continuation_ = true;
+    context_.send_window.RecordCredit(reply->header.is_congested(), reply->header.has_slow_syncs());
+    context_.send_window.GetPath().RecordReply(
+        reply->header.bandwidth(), context_.rpc.GetRoundTripTime(chunk_.replicas(0).address()));
+    // The cache of a spinning disk can accept a burst much faster than the disk can continue.
+    context_.send_window.GetPath().RecordPathRate(
+        reply->header.has_slow_syncs() ? 0 : GetBytesPerSecond());
   }
   bursts_per_sync_ =
       reply.ok() && (reply->header.has_slow_syncs() || reply->header.length() < byte_count)
@@ -268,11 +312,19 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   CallOptions options = MakeCallOptions(request.has_credit(), frame->data);
   const bool is_synced = !request.defers_sync();
   const TimePoint send_time = context_.runtime.GetTime();
+  const RateEstimator::Request chain_sample = rate_.StartRequest(send_time);
+  const RateEstimator::Request client_sample =
+      context_.send_window.GetRate().StartRequest(send_time);
   const auto reply = co_await DeliverFrame(context_.runtime, context_.rpc, chunk_.replicas(),
                                            std::move(request), std::move(options));
   --context_.pending_frame_count;
   --pending_call_count_;
-  if (reply.ok()) context_.retry_budget.RecordSuccess();
+  if (reply.ok()) {
+    context_.retry_budget.RecordSuccess();
+    const TimePoint now = context_.runtime.GetTime();
+    rate_.FinishRequest(chain_sample, frame->data.size(), now);
+    context_.send_window.GetRate().FinishRequest(client_sample, frame->data.size(), now);
+  }
   if (bytes_in_flight > 0) {
     const Duration latency = context_.runtime.GetTime() - send_time;
     if (reply.ok()) {
@@ -302,8 +354,8 @@ void ChunkWriter::ReleaseSendWindow(uint64_t byte_count) {
 
 void ChunkWriter::HandleAcknowledgement(uint64_t end_offset, bool is_durable) {
   if (end_offset > acknowledged_length_) {
-    window_bytes_ = std::min(context_.write_tuning.chain_window_bytes,
-                             window_bytes_ + end_offset - acknowledged_length_);
+    window_bytes_ =
+        std::min(GetMaxWindowBytes(), window_bytes_ + end_offset - acknowledged_length_);
     acknowledged_length_ = end_offset;
   }
   if (is_durable) durable_length_ = std::max(durable_length_, end_offset);
@@ -315,6 +367,7 @@ void ChunkWriter::HandleAcknowledgement(uint64_t end_offset, bool is_durable) {
     refusal_ = absl::OkStatus();
     needs_credit_ = has_credit_ = false;
     is_congested_.reset();
+    prefetched_credit_.reset();
   }
   if (observer_ != nullptr) observer_->NotifyAll();
 }

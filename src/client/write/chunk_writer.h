@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/retry.h"
+#include "client/transfer_width.h"
 #include "client/write/write_health.h"
 #include "common/identifiers.h"
 #include "proto/chunkserver.pb.h"
@@ -72,17 +73,30 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   uint64_t GetPendingBytes() const { return length_ - durable_length_; }
   // Whether a server of the chain was congested at the last credit. Empty until there is one.
   std::optional<bool> GetCongestion() const { return needs_credit_ ? is_congested_ : false; }
+  // Zero until a frame has been acknowledged.
+  double GetBytesPerSecond() const { return rate_.GetBytesPerSecond(); }
   TimePoint GetProgressTime() const { return progress_time_; }
   // The last progress short of an acknowledgement: a credit was granted or is queued,
   // or a slow link delivered bytes of these frames or of those for which they wait.
   TimePoint GetDeliveryTime() const;
 
  private:
+  struct CreditRequest {
+    uint64_t offset;
+    uint64_t byte_count;
+    Promise<absl::StatusOr<Message<proto::AcquireCreditResponse>>> call;
+  };
+
   Task<> RunSender(std::shared_ptr<ChunkWriter> self);
   uint64_t GetSendEnd() const { return std::min(length_, send_limit_); }
   Task<> SendBurst();
-  // Returns how many of the next `byte_count` bytes may be sent, which is zero after an error.
-  Task<uint64_t> AcquireCredit(uint64_t byte_count);
+  uint64_t GetBurstBytes(uint64_t offset) const;
+  uint64_t GetMaxWindowBytes() const;
+  CreditRequest RequestCredit(uint64_t offset);
+  // Requests the credit that follows a burst which is about to be sent, if that saves time.
+  void PrefetchCredit(uint64_t burst_end);
+  // Returns how many of the next bytes may be sent, which is zero after an error.
+  Task<uint64_t> AcquireCredit();
   bool ShouldFanOut(const ChunkFrame& frame) const;
   void ComputeChecksums(ChunkFrame& frame);
   CallOptions MakeCallOptions(bool is_stream, Buffer payload);
@@ -117,7 +131,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Once a disk is slow, the frames from this offset on are left to another chunk.
   uint64_t send_limit_ = UINT64_MAX;
   uint32_t crc32c_ = 0;
-  // Below WriteTuning::chain_window_bytes only after a refusal.
+  // Below GetMaxWindowBytes() only after a refusal.
   uint64_t window_bytes_;
   uint64_t bursts_per_sync_ = 1;
   uint64_t unsynced_burst_count_ = 0;
@@ -133,6 +147,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // durable.
   bool needs_credit_ = false;
   bool has_credit_ = false;
+  std::optional<CreditRequest> prefetched_credit_;
+  RateEstimator rate_;
   // Empty until the first credit request of that period has returned.
   std::optional<bool> is_congested_;
 

@@ -8,12 +8,14 @@
 #include "client/proto_conversion.h"
 #include "client/read/extent_cache.h"
 #include "client/write/write_pipeline.h"
+#include "client/write/write_plan.h"
 #include "common/coverage_probe.h"
 
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxChainCount = 3;
+// The window of a new stream grows with its rate, before its first commit.
+constexpr Duration kWindowCheckInterval = 50ms;
 
 // Without a flush, a commit waits at most this long. That also bounds the time for which an idle
 // writer holds memory.
@@ -32,8 +34,7 @@ class FileStreamWriter : public StreamWriter,
   FileStreamWriter(ClientContext& context, WriterTarget target)
       : context_(context),
         target_(std::move(target)),
-        pipeline_(std::make_shared<WritePipeline>(
-            context, std::holds_alternative<OffsetTarget>(target_) ? 1 : kMaxChainCount)),
+        pipeline_(std::make_shared<WritePipeline>(context)),
         call_order_(context.runtime, 1),
         state_change_(context.runtime) {
     if (const auto* append = std::get_if<AppendTarget>(&target_)) file_ = append->file;
@@ -45,13 +46,13 @@ class FileStreamWriter : public StreamWriter,
     for (uint64_t offset = 0; offset < data.size() && status_.ok(); offset += step_bytes) {
       const Buffer slice = data.Slice(offset, std::min(step_bytes, data.size() - offset));
       co_await context_.WaitForBandwidth(slice.size());
-      std::shared_ptr<Semaphore::Permit> reservation = co_await UseReservation(slice.size());
-      Semaphore::Permit permit = co_await ReserveMemory(slice.size() + kBufferOverheadBytes);
+      SliceMemory memory = co_await AcquireSliceMemory(slice.size());
       FailOnFalseCondition();
       if (!status_.ok()) break;
       if (written_bytes_ == committed_bytes_) commit_time_ = GetTime() + kCommitDelay;
       written_bytes_ += slice.size();
-      permits_.push_back({written_bytes_, std::move(permit), std::move(reservation)});
+      wide_bytes_ += memory.wide_bytes;
+      permits_.push_back(std::move(memory));
       pipeline_->AddData(slice);
       WakeCommitter();
     }
@@ -122,6 +123,9 @@ class FileStreamWriter : public StreamWriter,
     uint64_t end_offset;
     Semaphore::Permit permit;
     std::shared_ptr<Semaphore::Permit> reservation;
+    // Replaces the other two, for a slice of `wide_bytes`.
+    std::shared_ptr<void> wide_permit;
+    uint64_t wide_bytes = 0;
   };
 
   TimePoint GetTime() const { return context_.runtime.GetTime(); }
@@ -136,18 +140,39 @@ class FileStreamWriter : public StreamWriter,
     Fail(condition_status_);
   }
 
-  uint64_t GetWindowBytes() const {
-    const uint64_t share_bytes =
-        MemoryBudget::kStreamWriteBytes / std::max<size_t>(context_.memory.write_stream_count, 1);
-    return std::min(context_.write_tuning.window_bytes, std::max(share_bytes, kWriteBurstBytes));
+  // Waits until the window has room for `byte_count` more bytes, or the writer has failed.
+  Task<SliceMemory> AcquireSliceMemory(uint64_t byte_count) {
+    const auto* target = std::get_if<OffsetTarget>(&target_);
+    const uint64_t charged_bytes = byte_count + kBufferOverheadBytes;
+    SliceMemory memory{.end_offset = written_bytes_ + byte_count};
+    while (status_.ok()) {
+      const WritePlan plan =
+          ComputeWritePlan(context_, written_bytes_, target == nullptr || target->may_stripe);
+      pipeline_->SetStriping(plan.chain_count, plan.stripe_bytes);
+      const uint64_t uncommitted_bytes = written_bytes_ - committed_bytes_;
+      if (uncommitted_bytes < plan.window_bytes) {
+        // Wide memory comes first, because a wait for the other kind would stall the stream.
+        if (plan.window_bytes > plan.narrow_window_bytes && written_bytes_ > 0) {
+          memory.wide_permit = context_.memory.TryAcquireWideBytes(charged_bytes);
+        }
+        if (memory.wide_permit) {
+          memory.wide_bytes = byte_count;
+          co_return memory;
+        }
+        if (uncommitted_bytes - wide_bytes_ < plan.narrow_window_bytes) break;
+      }
+      co_await state_change_.Wait(committed_bytes_ == 0 ? GetTime() + kWindowCheckInterval
+                                                        : kNoDeadline);
+    }
+    memory.reservation = co_await UseReservation(byte_count);
+    memory.permit = co_await ReserveMemory(charged_bytes);
+    co_return memory;
   }
 
-  // Waits for the window, and returns the permit of MemoryBudget::stream_writes that covers the
-  // next `byte_count` bytes. Reservations grow to one burst, so that many streams take turns
-  // instead of all sending short bursts. The first bytes need none, so small files do not queue.
+  // Returns the permit of MemoryBudget::stream_writes that covers the next `byte_count` bytes.
+  // Reservations grow to one burst, so that many streams take turns instead of all sending short
+  // bursts. The first bytes need none, so small files do not queue.
   Task<std::shared_ptr<Semaphore::Permit>> UseReservation(uint64_t byte_count) {
-    co_await state_change_.WaitUntil(
-        [this] { return !status_.ok() || written_bytes_ - committed_bytes_ < GetWindowBytes(); });
     if (!status_.ok() || written_bytes_ == 0) co_return nullptr;
     if (!reservation_ || used_reservation_bytes_ + byte_count > reservation_bytes_) {
       reservation_.reset();
@@ -339,8 +364,10 @@ class FileStreamWriter : public StreamWriter,
                         co_await pipeline_->CommitPrefix(std::move(commit), minimum_bytes));
     file_ = DecodeFileInfo(result.response.file());
     committed_bytes_ += result.byte_count;
-    while (!permits_.empty() && permits_.front().end_offset <= committed_bytes_)
+    while (!permits_.empty() && permits_.front().end_offset <= committed_bytes_) {
+      wide_bytes_ -= permits_.front().wide_bytes;
       permits_.pop_front();
+    }
     co_return absl::OkStatus();
   }
 
@@ -419,6 +446,8 @@ class FileStreamWriter : public StreamWriter,
   uint64_t flushed_bytes_ = 0;
   uint64_t started_commit_count_ = 0;
   std::deque<SliceMemory> permits_;
+  // The sum of SliceMemory::wide_bytes.
+  uint64_t wide_bytes_ = 0;
   std::shared_ptr<Semaphore::Permit> reservation_;
   uint64_t reservation_bytes_ = 0;
   uint64_t used_reservation_bytes_ = 0;

@@ -26,6 +26,8 @@ struct OffsetTarget {
   FileReference file;
   uint64_t offset = 0;
   WriteAtOptions options = {};
+  // False for one of several concurrent segments of an upload, which then has few extents.
+  bool may_stripe = true;
 };
 
 using WriterTarget = std::variant<NewFileTarget, AppendTarget, OffsetTarget>;

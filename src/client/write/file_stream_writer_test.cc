@@ -150,7 +150,7 @@ TEST_F(FileStreamWriterTest, RefusedPublicationsReleaseTheirMemoryAndKeepTheirCo
   WriteRandomFile("/file", 10);
   const Buffer content = GenerateData(3 * kMiB);
   std::vector<std::shared_ptr<StreamWriter>> writers;
-  while (writers.size() * content.size() <= MemoryBudget::kWriteBytes) {
+  while (writers.size() * content.size() <= GetBaseMemoryBytes(ClientConfig().memory_bytes) / 2) {
     // The masters would refuse these options, which PublishFile() replaces.
     const auto writer = writers.emplace_back(core_.CreateFile({.path = "/file"}));
     ASSERT_OK(RunTask(writer->Write(content)));

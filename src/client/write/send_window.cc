@@ -11,6 +11,7 @@ constexpr Duration kTargetLatency = 2s;
 // Otherwise its connections would each be so slow that the servers close them as stalled.
 constexpr Duration kMaxLatency = 10s;
 constexpr Duration kLatencyLifetime = 10s;
+constexpr Duration kCongestionLifetime = 2s;
 
 }  // namespace
 
@@ -40,6 +41,11 @@ void SendWindow::RecordLatency(uint64_t bytes_in_flight, Duration latency) {
                  std::clamp(get_deliverable_bytes(kMaxLatency), kMinChunkBytes, kMinWindowBytes));
     uncongested_until_ = TimePoint::min();
   }
+}
+
+void SendWindow::RecordCredit(bool is_congested, bool has_slow_syncs) {
+  if (is_congested) congested_until_ = runtime_.GetTime() + kCongestionLifetime;
+  has_slow_syncs_ = has_slow_syncs;
 }
 
 void SendWindow::RecordFailure(uint64_t bytes_in_flight, Duration latency) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "client/transfer_width.h"
 #include "common/constants.h"
 #include "runtime/synchronization.h"
 
@@ -33,14 +34,27 @@ class SendWindow {
 
   uint64_t GetLimitBytes() const { return limit_bytes_; }
 
+  // Describe the frames of all chains.
+  RateEstimator& GetRate() { return rate_; }
+  PathEstimator& GetPath() { return path_; }
+
+  // Records the flags of an AcquireCreditResponse.
+  void RecordCredit(bool is_congested, bool has_slow_syncs);
+  bool HasRecentCongestion() const { return runtime_.GetTime() < congested_until_; }
+  bool HasSlowSyncs() const { return has_slow_syncs_; }
+
  private:
   Runtime& runtime_;
+  RateEstimator rate_;
+  PathEstimator path_;
   Semaphore order_;
   ConditionVariable release_;
   uint64_t acquired_bytes_ = 0;
   uint64_t limit_bytes_ = kWriteBurstBytes;
   TimePoint progress_time_ = TimePoint::min();
   TimePoint uncongested_until_ = TimePoint::min();
+  TimePoint congested_until_ = TimePoint::min();
+  bool has_slow_syncs_ = false;
 };
 
 }  // namespace rackfs

@@ -38,7 +38,7 @@ Task<> SmallFileWriter::WriteNextBatch() {
   parts.reserve(batch.size());
   for (const File& file : batch) parts.push_back(file.data);
   const Buffer frame = Buffer::Concatenate(parts);
-  const auto pipeline = std::make_shared<WritePipeline>(context_, /*max_chain_count=*/1);
+  const auto pipeline = std::make_shared<WritePipeline>(context_);
   pipeline->AddData(frame);
   co_await pipeline->WaitUntilDurable(frame.size(), kNoDeadline);
   slot.reset();

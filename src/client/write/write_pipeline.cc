@@ -194,9 +194,15 @@ std::optional<std::shared_ptr<OpenChunk>> WritePipeline::ChooseChunk(const Frame
   const auto has_backlog = [this](const OpenChunk& lease) {
     return lease.writer->GetPendingBytes() >= context_.write_tuning.min_stripe_backlog_bytes;
   };
-  if (!most_recent || stripe_bytes_ < context_.write_tuning.min_stripe_bytes ||
-      !has_backlog(*most_recent) || max_chain_count_ == 1) {
+  if (!most_recent || !has_backlog(*most_recent)) return most_recent;
+  // A stripe also ends with its chunk.
+  if (most_recent->last_sequence + 1 == frame.sequence && stripe_bytes_ < min_stripe_bytes_) {
     return most_recent;
+  }
+  // Narrows by one chain for each stripe.
+  if (leases_.size() > max_chain_count_ && least_loaded != most_recent) {
+    std::erase(leases_, most_recent);
+    return least_loaded;
   }
   if (!has_backlog(*least_loaded) || leases_.size() >= max_chain_count_) return least_loaded;
   // On a busy cluster, another chain would only take the share of other streams.
@@ -385,7 +391,7 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(
     ClientContext& context, std::vector<Buffer> parts, proto::Commit target,
     RequestAdmitter::Ticket admission) {
   const uint64_t byte_count = GetTotalSize(parts);
-  const auto pipeline = std::make_shared<WritePipeline>(context, /*max_chain_count=*/1);
+  const auto pipeline = std::make_shared<WritePipeline>(context);
   const uint64_t slice_bytes =
       std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount));
   for (const Buffer& part : parts) {

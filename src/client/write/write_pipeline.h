@@ -23,9 +23,13 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
     uint64_t byte_count = 0;
   };
 
-  // A sequence that arrives faster than one chain takes it is striped over up to `max_chain_count`.
-  WritePipeline(ClientContext& context, size_t max_chain_count)
-      : context_(context), max_chain_count_(max_chain_count), progress_(context.runtime) {}
+  explicit WritePipeline(ClientContext& context) : context_(context), progress_(context.runtime) {}
+
+  // A sequence that arrives faster than one chain takes it is striped over up to `chain_count`.
+  void SetStriping(size_t chain_count, uint64_t stripe_bytes) {
+    max_chain_count_ = chain_count;
+    min_stripe_bytes_ = stripe_bytes;
+  }
 
   // Large buffers are sent without a copy. Small ones are collected until they fill a frame.
   // Frames are collected until they fill a burst, or a call waits for them.
@@ -100,7 +104,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void RewriteFrames(std::optional<ChunkId> chunk_id, const absl::Status& cause);
 
   ClientContext& context_;
-  const size_t max_chain_count_;
+  size_t max_chain_count_ = 1;
+  uint64_t min_stripe_bytes_ = 0;
   ConditionVariable progress_;
   absl::Status status_;
   bool is_dispatcher_running_ = false;

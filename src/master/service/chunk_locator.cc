@@ -44,6 +44,7 @@ void ChunkLocator::CompleteAllocation(proto::AllocatedChunk& chunk) const {
     grant.add_boot_ids(is_open ? GetServers().GetServerOfDisk(*disk_index).boot_id : 0);
   }
   chunk.set_capacity(settings_.chunk_bytes);
+  chunk.set_cluster_disk_count(GetServers().GetDiskCount());
 
   grant.set_open_log_index(cluster.AddEpochToIndex(cluster.GetLogIndex()));
   grant.set_chunk_id(chunk.chunk_id());

@@ -9,7 +9,9 @@ import pytest
 
 from local_cluster import BINARY, BLOCK_BYTES, GIB, KIB, MIB, generate_blocks
 
-MAX_CLIENT_MEMORY_BYTES = 512 * MIB
+MEMORY_OPTION_BYTES = 256 * MIB
+MAX_OVERHEAD_BYTES = 256 * MIB
+MAX_CLIENT_MEMORY_BYTES = MEMORY_OPTION_BYTES + MAX_OVERHEAD_BYTES
 
 
 @functools.cache
@@ -18,10 +20,13 @@ def has_thread_sanitizer():
     return b"__tsan_init" in Path(BINARY).read_bytes()
 
 
-def start_measured_command(cluster, *arguments, **options):
+def start_measured_command(cluster, *arguments, memory_bytes=MEMORY_OPTION_BYTES, **options):
     """Runs under time(1), because a direct child would inherit the peak memory of this process."""
-    return subprocess.Popen(["/usr/bin/time", "--format=%M", BINARY, *arguments],
-                            env=cluster.environment, stderr=subprocess.PIPE, **options)
+    process = subprocess.Popen(
+        ["/usr/bin/time", "--format=%M", BINARY, *arguments, f"--memory={memory_bytes}"],
+        env=cluster.environment, stderr=subprocess.PIPE, **options)
+    process.max_memory_bytes = memory_bytes + MAX_OVERHEAD_BYTES
+    return process
 
 
 def assert_success_within_memory_limit(process):
@@ -30,7 +35,7 @@ def assert_success_within_memory_limit(process):
     assert process.wait() == 0, error_output
     peak_memory_bytes = int(error_output.split()[-1]) * KIB
     print(f"{process.args[3]}: peak_memory_mib={peak_memory_bytes // MIB}")
-    assert peak_memory_bytes < MAX_CLIENT_MEMORY_BYTES or has_thread_sanitizer()
+    assert peak_memory_bytes < process.max_memory_bytes or has_thread_sanitizer()
 
 
 def assert_file_round_trip(cluster, tmp_path, size):
@@ -48,13 +53,14 @@ def assert_file_round_trip(cluster, tmp_path, size):
     copy.unlink()
 
 
-def assert_pipe_round_trip(cluster, size):
-    upload = start_measured_command(cluster, "put", "-", "/stream", stdin=subprocess.PIPE)
+def assert_pipe_round_trip(cluster, size, **options):
+    upload = start_measured_command(cluster, "put", "-", "/stream", stdin=subprocess.PIPE,
+                                    **options)
     with upload.stdin:
         upload.stdin.writelines(generate_blocks(size))
     assert_success_within_memory_limit(upload)
 
-    download = start_measured_command(cluster, "cat", "/stream", stdout=subprocess.PIPE)
+    download = start_measured_command(cluster, "cat", "/stream", stdout=subprocess.PIPE, **options)
     with download.stdout:
         for index, block in enumerate(generate_blocks(size)):
             is_identical = download.stdout.read(len(block)) == bytes(block)
@@ -82,6 +88,16 @@ def test_sizes_around_block_and_chunk_boundaries(cluster, chunk_bytes, tmp_path)
 @pytest.mark.large
 def test_ten_gibibytes_through_pipes(cluster, chunk_bytes):
     assert_pipe_round_trip(cluster, 10 * GIB)
+
+
+@pytest.mark.large
+def test_wide_transfers_stay_within_their_memory(cluster, chunk_bytes):
+    assert_pipe_round_trip(cluster, 3 * GIB, memory_bytes=GIB)
+
+
+def test_too_little_memory_is_refused(shared_cluster):
+    assert "memory must be at least 128MiB" in shared_cluster.get_error(
+        "cat", "--memory=1MiB", "/file")
 
 
 @pytest.mark.large

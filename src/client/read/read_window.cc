@@ -1,0 +1,123 @@
+#include "client/read/read_window.h"
+
+#include <algorithm>
+
+#include "common/client_buffer_limits.h"
+#include "common/coverage_probe.h"
+
+namespace rackfs {
+namespace {
+
+// The window grows by each piece for which the application has to wait, up to the bytes that arrive
+// in kMaxWindowSeconds. More read-ahead would only lengthen a queue.
+constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
+constexpr double kMaxWindowSeconds = 1;
+// The window of a wide stream must soon reach the next extents.
+constexpr uint64_t kWideGrowthFactor = 8;
+
+// From this window on, pieces from spinning disks have kMaxFrameBytes, which amortizes a seek but
+// would slow a stream from flash. See journal/spinning-disks.md.
+constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
+
+// A repair leaves a spinning disk about 0.6 of its bandwidth for pieces that each need a seek.
+constexpr double kMinDiskUtilization = 0.5;
+
+// A disk of a wide stream has one piece in its queue, one being read and one on its link.
+constexpr uint64_t kMinDiskBytes = 3 * kMaxFrameBytes;
+// Bounds the number of pending pieces in a file of tiny extents.
+constexpr uint64_t kMinChargedBytes = 256 * kKiB;
+
+// One loop receives and verifies several times this rate, but also serves all other operations.
+constexpr double kMinFetchWorkerBytesPerSecond = 400e6;
+
+}  // namespace
+
+ReadWindow::ReadWindow(ClientContext& context)
+    : context_(context), window_bytes_(kInitialWindowBytes) {
+  ++context_.memory.read_stream_count;
+}
+
+ReadWindow::~ReadWindow() {
+  SetWidth(1);
+  --context_.memory.read_stream_count;
+}
+
+uint64_t ReadWindow::GetWindowBytes() const {
+  // Pieces hold their memory while they wait for ClientConfig::max_bytes_per_second.
+  return std::min(window_bytes_, 2 * context_.GetStepBytes(window_bytes_));
+}
+
+uint64_t ReadWindow::GetNarrowWindowBytes() const {
+  const MemoryBudget& memory = context_.memory;
+  return std::min(
+      {GetWindowBytes(), kMaxReadWindowBytes, memory.read_ahead_bytes / memory.read_stream_count});
+}
+
+uint64_t ReadWindow::GetMaxPieceBytes() const {
+  const ReadHealth& health = context_.read_health;
+  const bool amortizes_seeks =
+      (rate_.GetDeliveredBytes() > 0 && health.PrefersLargeReads()) ||
+      (health.HasSeeks() && GetNarrowWindowBytes() >= kMinLargePieceWindowBytes);
+  return context_.GetStepBytes(amortizes_seeks ? kMaxFrameBytes : kFrameBytes);
+}
+
+bool ReadWindow::HasCapacity() const {
+  return !IsWide() || pending_bytes_ < width_ * GetMaxDiskBytes();
+}
+
+std::optional<DiskId> ReadWindow::ChooseDisk(const proto::LocatedExtent& extent) {
+  if (!IsWide() || extent.replicas().empty()) return 0;
+  for (const size_t index : context_.read_health.ListUsableReplicas(extent.replicas())) {
+    const DiskId disk_id = extent.replicas(static_cast<int>(index)).disk_id();
+    const auto entry = pending_bytes_by_disk_.find(disk_id);
+    if (entry == pending_bytes_by_disk_.end() || entry->second < GetMaxDiskBytes()) return disk_id;
+  }
+  return std::nullopt;
+}
+
+ReadWindow::Fetch ReadWindow::StartFetch(DiskId disk_id, uint64_t length) {
+  length = std::max(length, kMinChargedBytes);
+  pending_bytes_ += length;
+  pending_bytes_by_disk_[disk_id] += length;
+  const bool uses_fetch_workers =
+      rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes &&
+      rate_.GetBytesPerSecond() >= kMinFetchWorkerBytesPerSecond;
+  return {{disk_id, uses_fetch_workers}, length, rate_.StartRequest(context_.runtime.GetTime())};
+}
+
+void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes) {
+  pending_bytes_ -= fetch.length;
+  if ((pending_bytes_by_disk_[fetch.route.disk_id] -= fetch.length) == 0) {
+    pending_bytes_by_disk_.erase(fetch.route.disk_id);
+  }
+  rate_.FinishRequest(fetch.request, received_bytes, context_.runtime.GetTime());
+  // The first samples omit the pieces that are still in transit.
+  if (rate_.GetDeliveredBytes() < 2 * kFrameBytes) return;
+  const double rate = rate_.GetBytesPerSecond();
+  if (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes) {
+    SetWidth(context_.read_health.GetPath().GetWidth(rate, kMinDiskUtilization));
+  }
+  const uint64_t memory_bytes =
+      kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
+  window_bytes_ = std::max(
+      kFrameBytes,
+      std::min({window_bytes_, memory_bytes, static_cast<uint64_t>(rate * kMaxWindowSeconds)}));
+}
+
+void ReadWindow::RecordWait(uint64_t length) {
+  window_bytes_ += IsWide() ? kWideGrowthFactor * length : length;
+}
+
+uint64_t ReadWindow::GetMaxDiskBytes() const {
+  return kMinDiskBytes + context_.read_health.GetPath().GetRoundTripBytes();
+}
+
+void ReadWindow::SetWidth(size_t width) {
+  if (IsWide()) --context_.memory.wide_read_stream_count;
+  width_ = width;
+  if (!IsWide()) return;
+  RACKFS_COVERAGE_PROBE("read.wide");
+  ++context_.memory.wide_read_stream_count;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include <absl/container/btree_map.h>
+
+#include "client/client_context.h"
+#include "client/read/extent_reader.h"
+
+namespace rackfs {
+
+// Decides how far one stream reads ahead, in which pieces, and from which disks. A narrow stream
+// reads in file order, from one disk at a time. A wide stream keeps several disks busy, for which
+// it also reads later extents before the present one is complete.
+//
+// Thread ownership: belongs to the runtime.
+class ReadWindow {
+ public:
+  struct Fetch {
+    ExtentReader::Route route;
+    uint64_t length;
+    RateEstimator::Request request;
+  };
+
+  explicit ReadWindow(ClientContext& context);
+  ReadWindow(const ReadWindow&) = delete;
+  ReadWindow& operator=(const ReadWindow&) = delete;
+  ~ReadWindow();
+
+  bool IsWide() const { return width_ > 1; }
+
+  // Return the distance from the application's offset within which a piece may start, with and
+  // without MemoryBudget::wide_transfer_bytes.
+  uint64_t GetWindowBytes() const;
+  uint64_t GetNarrowWindowBytes() const;
+
+  uint64_t GetMaxPieceBytes() const;
+
+  // Returns false if no piece of any extent may start before another one has ended.
+  bool HasCapacity() const;
+  // Returns the disk for the next piece of `extent`, which is zero for a narrow stream. Returns
+  // nullopt if each usable disk has enough pending pieces.
+  std::optional<DiskId> ChooseDisk(const proto::LocatedExtent& extent);
+
+  Fetch StartFetch(DiskId disk_id, uint64_t length);
+  void FinishFetch(const Fetch& fetch, uint64_t received_bytes);
+
+  // Records that the application has to wait for a piece of `length` bytes.
+  void RecordWait(uint64_t length);
+
+ private:
+  uint64_t GetMaxDiskBytes() const;
+  void SetWidth(size_t width);
+
+  ClientContext& context_;
+  RateEstimator rate_;
+  size_t width_ = 1;
+  uint64_t window_bytes_;
+  uint64_t pending_bytes_ = 0;
+  absl::btree_map<DiskId, uint64_t> pending_bytes_by_disk_;
+};
+
+}  // namespace rackfs
