@@ -40,3 +40,26 @@ must skip them too; otherwise a chunk could wait for a rate that only an avoided
 
 At first a new set was any copyset. On the dense fleet some servers were then in many sets at once, more than full stripes could take, and parity cost 3.8% and 5.1% in two
 runs. With at most two base sets for a server it costs 3.2%.
+
+| Yearly risk of the chunks without parity | Active copysets | Without |
+|---|---|---|
+| Reference fleet, 1.3 GB/s | 0.048%, on 495 sets | 0.89%, on 9,190 |
+| Dense fleet, 8.1 GB/s | 0.023%, on 305 sets | 1.6%, on 21,540 |
+| Reference fleet, second hour at 60 GB/s | 1.8% | 11% |
+
+At 13 GB/s the reference fleet already has a growing backlog: 750 jobs that each read their stripe twice encode about 10 GB/s. More jobs, not placement, would lower that risk.
+
+## The durability simulation
+
+Loss of encoded data is too rare to be drawn, and a history at the size of chunks does not fit into memory. So the simulation has three parts. A history of five years with samples of 4 GB
+gives the repair times and the stripes, whose risk is a sum over all sets of three members. Twelve hours of single chunks give the server sets without parity and the width of stripes. One stripe
+under random deletion gives the vacant space. The first two use the production placement and planner, and the third the production rule for replacement. The encoder's timing is copied, not driven.
+
+- No stripe had two members on one server at the end of any year, on either fleet. With `--no-keep-spread`, 6% of the reference fleet's stripes had after one year without a power cut, which raised
+  their risk by only 1%. Keeping the spread matters for the promise and for small clusters, where the test's model exceeds 50%, and hardly for the yearly figure.
+- The wide scatter takes a disk's repair from 154 to 34 minutes, and a rack's from 215 to 58. A power cut takes 202 minutes, because the uplinks limit it.
+- A wrong first estimate put the dense fleet at 0.1%. It scaled the rot of last replicas with the data, although the rate of rot is for each disk. The remaining term for last replicas,
+  0.009% ±0.017, is still scaled from a fiftieth of the data, and is the least certain figure.
+- The scheduler takes minutes of CPU time for the repair of one simulated power cut at this width. Its cost on a real leader has not been measured.
+
+On real processes, `tests/cluster/storage/test_stripe_spread.py` destroys the two racks and two further servers of 200 that hold all replicas of the most chunks, under reads and writes. Every read succeeded.
