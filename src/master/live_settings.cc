@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
+#include "common/units.h"
 
 namespace rackfs {
 namespace {
@@ -40,6 +41,19 @@ absl::Status CheckLiveKey(const std::string& key) {
       "\"%.100s\" is not a setting that `rackfs settings show` lists; the others are changed in "
       "the configuration files",
       key));
+}
+
+// Beyond these bounds a running cluster would stop its writes, or times would overflow.
+absl::Status CheckDurationBounds(const proto::LoggedSettings::Entry& entry) {
+  constexpr Duration kMinDuration = 1s;
+  constexpr Duration kMaxDuration = 3650 * 24h;
+  const absl::StatusOr<Duration> value = ParseDuration(entry.value());
+  // Zero parses without a unit, and the registry has accepted it only as a size or a fraction.
+  if (!value.ok() || *value == Duration::zero()) return absl::OkStatus();
+  if (*value >= kMinDuration && *value <= kMaxDuration) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat("%s: expected a duration from %s to %s, got %s",
+                                                    entry.key(), FormatDuration(kMinDuration),
+                                                    FormatDuration(kMaxDuration), entry.value()));
 }
 
 }  // namespace
@@ -88,6 +102,7 @@ absl::Status ValidateSettingsUpdate(const proto::UpdateSettings& update) {
           absl::StrFormat("%s: the value exceeds %d bytes", entry.key(), kMaxValueLength));
     }
     RETURN_IF_ERROR(registry.SetValue(entry.key(), entry.value()));
+    RETURN_IF_ERROR(CheckDurationBounds(entry));
   }
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "common/error_proto.h"
+#include "common/status.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
@@ -43,6 +44,12 @@ Task<RequestRelay::Reply> RequestRelay::HandleRequest(RequestContext context,
   }
   CO_RETURN_IF_ERROR(log_.CheckClientRelease(context));
   if (context.principal.is_server && request.header.has_caller()) {
+    // Retryable, because the caller may be a current client, which then tries another master.
+    if (!request.header.caller().is_release_checked() &&
+        !log_.CheckClientRelease({.lacks_feature_level = true}).ok()) {
+      co_return WithReason(absl::UnavailableError("upgrade the master that relays this request"),
+                           ErrorReason::kNotSent);
+    }
     context = CreateCallerContext(context, request.header.caller());
   } else if (GetLeaderHint(log_.CheckLeadership()) == request.header.leader_address()) {
     co_return co_await SendToLeader(context, std::move(request.header));
@@ -67,6 +74,7 @@ Task<RequestRelay::Reply> RequestRelay::SendToLeader(RequestContext context,
   caller.set_team_id(context.principal.team_id);
   caller.set_key_id(context.principal.key_id);
   caller.set_connection_id(context.connection_id);
+  caller.set_is_release_checked(true);
   const Address leader_address = request.leader_address();
   Reply reply = co_await master_client_.Call(
       kRelayMethod, leader_address, std::move(request),

@@ -156,6 +156,7 @@ class ClusterState {
   int64_t GetBackupBeforeFreezeUnixMs() const {
     return backup_before_freeze_unix_ms_.value_or(backup_holds_.GetLastBackupUnixMs());
   }
+  bool HasRecordedRestore() const { return !restores_.empty(); }
   // Returns Unavailable while the cluster is frozen.
   absl::Status CheckNotFrozen() const;
   const proto::BackgroundPolicy& GetBackgroundPolicy() const { return background_policy_; }

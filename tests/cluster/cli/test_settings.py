@@ -52,6 +52,8 @@ def test_backup_contains_the_logged_values(cluster):
 
 @pytest.mark.parametrize("assignment, expected_message", [
     ("scrub.period=soon", "scrub.period"),
+    ("liveness.dead_timeout=36500d", "expected a duration from"),
+    ("security.token_lifetime=1ns", "expected a duration from"),
     ("scrub.period", "KEY=VALUE"),
     ("chunk.size=1MiB", "configuration files"),
     ("unknown=1", "settings show")])
@@ -60,6 +62,14 @@ def test_invalid_assignment_changes_nothing(shared_cluster, assignment, expected
 
     assert expected_message in error
     assert get_setting(shared_cluster, "staging.lifetime")[1] == "file"
+
+
+def test_values_without_a_time_unit_have_no_duration_bounds(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+
+    cluster.run_command("settings", "set", "metadata.budget=0", "metadata.team_share=0.25")
+
+    assert get_setting(cluster, "metadata.budget")[1] == "log"
 
 
 def test_team_cannot_change_a_setting(add_team):

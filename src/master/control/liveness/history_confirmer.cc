@@ -222,12 +222,17 @@ absl::Status HistoryConfirmer::CheckNotSuperseded(const Reports& reports) const 
 }
 
 absl::Status HistoryConfirmer::CheckNoLaterBackup(const Reports& reports) const {
-  const int64_t known_unix_ms = master_.GetClusterState().GetBackupBeforeFreezeUnixMs();
+  const ClusterState& state = master_.GetClusterState();
+  // A backup from below level 3 has no RecordRestore, and so contains only its own start.
+  const bool is_unrecorded_restore =
+      !state.HasRecordedRestore() && state.GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
+  const int64_t known_unix_ms = is_unrecorded_restore
+                                    ? state.GetBackupHolds().GetProgress().start_unix_ms()
+                                    : state.GetBackupBeforeFreezeUnixMs();
   for (const auto& [server_index, heartbeat, is_current] : reports) {
     const int64_t backup_unix_ms = heartbeat->highest_stamp().backup_unix_ms();
     // An earlier acceptance has already decided about the backups of earlier epochs.
-    if (backup_unix_ms <= known_unix_ms ||
-        heartbeat->highest_stamp().epoch() < master_.GetClusterState().GetEpoch()) {
+    if (backup_unix_ms <= known_unix_ms || heartbeat->highest_stamp().epoch() < state.GetEpoch()) {
       continue;
     }
     return absl::FailedPreconditionError(absl::StrFormat(
