@@ -1,5 +1,9 @@
 """The outage of a zone."""
 
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
 from local_cluster import MIB, generate_bytes, wait_until
 
 
@@ -48,3 +52,38 @@ def test_large_files_are_readable_while_three_of_ten_racks_are_down(cluster):
         assert cluster.read_file(path) == content
     wait_until(lambda: cluster.get_report("status")["repair"]["down_zones"] == ["zone2"])
     assert cluster.get_report("status")["chunks"]["unavailable"] == 0
+
+
+def test_zones_that_are_named_in_a_running_cluster_survive_the_destruction_of_one(cluster):
+    cluster.start_nodes("--racks=6", "--chunkservers-per-rack=2", "--chunk-size=1MiB",
+                        settings={"liveness.dead_timeout": "5s", "parity.enable": "true"})
+    content = generate_bytes(64 * MIB)
+    cluster.write_file("/file", content)
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s")
+    for index in range(6):
+        rack = f"rack{index + 1}"
+        cluster.signal_nodes(rack=rack)
+        wait_until(lambda: not any(node.pid for node in cluster.get_nodes(rack=rack)))
+        for node in cluster.get_nodes(rack=rack):
+            config_file = Path(node.config_file)
+            config_file.write_text(f'zone = "zone{index % 3}"\n' + config_file.read_text())
+        cluster.start_nodes()
+    wait_until(lambda: cluster.get_report("status")["is_spread_over_zones"], 120)
+    assert count_min_zones(cluster, "/file") == 3
+    wait_until(lambda: cluster.get_report("status")["parity"]["tolerated_server_failures"] == 3)
+
+    def give_up_zone():
+        wait_until(lambda: cluster.get_report("status")["repair"]["down_zones"] == ["zone2"])
+        cluster.run_command("drain", "zone2")
+        wait_until(lambda: cluster.find_underreplicated_chunks(["/file"]) == [], 120)
+
+    cluster.signal_nodes(zone="zone2")
+    for node in cluster.get_nodes(zone="zone2"):
+        shutil.rmtree(node.data_directory, ignore_errors=True)
+    with ThreadPoolExecutor() as executor:
+        repair = executor.submit(give_up_zone)
+        while not repair.done():
+            assert cluster.read_file("/file") == content
+            cluster.run_command("put", "--overwrite", "-", "/load", stdin=content[:MIB])
+        repair.result()
+    assert cluster.read_file("/file") == content
