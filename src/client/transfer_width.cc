@@ -11,6 +11,8 @@ namespace {
 // The weight of the earlier samples at each new one.
 constexpr double kRateDecay = 7.0 / 8;
 constexpr double kPeakRateDecay = 0.99;
+// Acknowledgements that arrive together overstate a rate by less.
+constexpr double kMaxRateExcess = 2;
 
 // What one connection carries in a round trip with the default net.ipv4.tcp_wmem of Linux.
 constexpr double kConnectionWindowBytes = 4 * kMiB;
@@ -40,6 +42,10 @@ double PathEstimator::GetBytesPerSecond() const {
   const double connection_rate =
       kConnectionWindowBytes / ToSeconds(min_round_trip_time_.value_or(0s) + 1us);
   return std::max(std::min(bandwidth_, connection_rate), peak_path_rate_);
+}
+
+bool PathEstimator::IsLimitedByServers() const {
+  return GetBytesPerSecond() >= bandwidth_ && GetBytesPerSecond() < kMaxRateExcess * bandwidth_;
 }
 
 size_t PathEstimator::GetWidth(double bytes_per_second, double utilization) const {

@@ -44,6 +44,9 @@ class PathEstimator {
   void RecordPathRate(double bytes_per_second);
 
   double GetBytesPerSecond() const;
+  double GetConfiguredBytesPerSecond() const { return bandwidth_; }
+  // False if the round trip limits a path, or if one has clearly exceeded the configured rate.
+  bool IsLimitedByServers() const;
 
   // Returns the number of paths that deliver `bytes_per_second` together if each reaches the
   // fraction `utilization` of GetBytesPerSecond(). A transfer that follows this number widens while

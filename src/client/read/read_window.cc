@@ -1,6 +1,7 @@
 #include "client/read/read_window.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/client_buffer_limits.h"
 #include "common/coverage_probe.h"
@@ -15,15 +16,17 @@ constexpr double kMaxWindowSeconds = 1;
 // The window of a wide stream must soon reach the next extents.
 constexpr uint64_t kWideGrowthFactor = 8;
 
-// From this window on, pieces from spinning disks have kMaxFrameBytes, which amortizes a seek but
+// From this window on, pieces from spinning disks are large, which amortizes a seek but
 // would slow a stream from flash. See journal/spinning-disks.md.
 constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 
 // A repair leaves a spinning disk about 0.6 of its bandwidth for pieces that each need a seek.
 constexpr double kMinDiskUtilization = 0.5;
 
-// A disk of a wide stream has one piece in its queue, one being read and one on its link.
-constexpr uint64_t kMinDiskBytes = 3 * kMaxFrameBytes;
+// On slower servers, large pieces would delay the next piece of each competing stream for too long.
+constexpr double kMaxPieceSeconds = 0.05;
+// A disk of a wide stream has one large piece in its queue, one being read and one on its link.
+constexpr uint64_t kDiskPieceCount = 3;
 // Bounds the number of pending pieces in a file of tiny extents.
 constexpr uint64_t kMinChargedBytes = 256 * kKiB;
 
@@ -58,7 +61,7 @@ uint64_t ReadWindow::GetMaxPieceBytes() const {
   const bool amortizes_seeks =
       (rate_.GetDeliveredBytes() > 0 && health.PrefersLargeReads()) ||
       (health.HasSeeks() && GetNarrowWindowBytes() >= kMinLargePieceWindowBytes);
-  return context_.GetStepBytes(amortizes_seeks ? kMaxFrameBytes : kFrameBytes);
+  return context_.GetStepBytes(amortizes_seeks ? GetLargePieceBytes() : kFrameBytes);
 }
 
 bool ReadWindow::HasCapacity() const {
@@ -108,8 +111,15 @@ void ReadWindow::RecordWait(uint64_t length) {
   window_bytes_ += IsWide() ? kWideGrowthFactor * length : length;
 }
 
+uint64_t ReadWindow::GetLargePieceBytes() const {
+  const double bandwidth = context_.read_health.GetPath().GetConfiguredBytesPerSecond();
+  return std::clamp(std::bit_floor(static_cast<uint64_t>(bandwidth * kMaxPieceSeconds)),
+                    kFrameBytes, kMaxFrameBytes);
+}
+
 uint64_t ReadWindow::GetMaxDiskBytes() const {
-  return kMinDiskBytes + context_.read_health.GetPath().GetRoundTripBytes();
+  return kDiskPieceCount * GetLargePieceBytes() +
+         context_.read_health.GetPath().GetRoundTripBytes();
 }
 
 void ReadWindow::SetWidth(size_t width) {

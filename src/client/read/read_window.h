@@ -50,6 +50,7 @@ class ReadWindow {
   void RecordWait(uint64_t length);
 
  private:
+  uint64_t GetLargePieceBytes() const;
   uint64_t GetMaxDiskBytes() const;
   void SetWidth(size_t width);
 

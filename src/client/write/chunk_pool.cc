@@ -20,6 +20,9 @@ constexpr size_t kMaxPooledChunkCount = 256;
 // of a session and the 1,024 that the default quota.overhead_allowance covers.
 constexpr size_t kMaxIdleLeaseCount = 512;
 
+// Without a choice of disks, the masters would have to leave their copysets.
+constexpr size_t kMinSpareDiskCount = 2;
+
 constexpr Duration kReleaseDelay = 20ms;
 
 // A writer at the quota fails if no other writer of the client returns a chunk for this long.
@@ -142,7 +145,8 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
   // Two chains through one disk are no faster than one, and the load that the masters know lags.
   const std::vector<DiskId> busy_disk_ids = ListBusyDisks();
-  if (avoided_disk_ids.size() + busy_disk_ids.size() + (1 + allocation.count()) * kReplicaCount <=
+  if (avoided_disk_ids.size() + busy_disk_ids.size() + allocation.count() * kReplicaCount +
+          kMinSpareDiskCount <=
       cluster_disk_count_) {
     allocation.mutable_avoided_disk_ids()->Add(busy_disk_ids.begin(), busy_disk_ids.end());
   }

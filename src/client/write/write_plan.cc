@@ -1,6 +1,7 @@
 #include "client/write/write_plan.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "client/client_context.h"
 
@@ -10,8 +11,8 @@ namespace {
 // A new stream may use this many chains for two stripes each before its rate justifies them.
 constexpr size_t kInitialChainCount = 4;
 
-// All streams of a client together buffer at most this much of their rate in the memory of wide
-// transfers.
+// All streams of a client together buffer this much of their rate in the memory of wide transfers,
+// or more if the shortest stripes need it.
 constexpr double kMaxWindowSeconds = 2;
 
 // The stripes of all chains fill this part of the window. The rest covers syncs, commits and slow
@@ -21,14 +22,16 @@ constexpr double kStripeWindowFraction = 2.0 / 3;
 // After the last byte is accepted, the chains finish their stripes one after the other. Short
 // stripes at the start of a stream keep that below 1 / (2 * kTailFactor) of its duration.
 constexpr uint64_t kTailFactor = 6;
+// On slow servers, the first stripes are therefore shorter than WriteTuning::min_stripe_bytes.
+constexpr double kMaxFirstStripeSeconds = 1;
 
 // Beyond kProbingChainCount, each chain must reach this fraction of its rate, because it costs an
 // open chunk and shortens the stripes. The probing chains need half of that, and idle servers.
 constexpr double kMinChainUtilization = 0.7;
 constexpr size_t kProbingChainCount = 3;
 
-// Chains on spinning disks must not share one. With more of the disks in use, the masters rarely
-// find three idle ones in three racks.
+// Chains gain nothing from sharing a full link or disk, and lose on a spinning one. With more of
+// the disks in use, the masters rarely find three idle ones in three racks.
 constexpr double kMaxUsedDiskFraction = 0.85;
 
 size_t ComputeClientWidth(ClientContext& context) {
@@ -40,9 +43,9 @@ size_t ComputeClientWidth(ClientContext& context) {
     width = std::min(width + kProbingChainCount, path.GetWidth(rate, kMinChainUtilization / 2));
   }
   const auto disk_count = static_cast<double>(context.chunk_pool.GetClusterDiskCount());
-  if (!send_window.HasSlowSyncs() || disk_count == 0) return width;
+  if (!(send_window.HasSlowSyncs() || path.IsLimitedByServers()) || disk_count == 0) return width;
   const auto disjoint_count =
-      static_cast<size_t>(kMaxUsedDiskFraction * disk_count / kReplicaCount);
+      static_cast<size_t>(std::lround(kMaxUsedDiskFraction * disk_count / kReplicaCount));
   return std::min(width, std::max(disjoint_count, kProbingChainCount));
 }
 
@@ -61,14 +64,17 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
   const auto get_share = [&](uint64_t bytes) {
     return std::max(bytes / stream_count, kWriteBurstBytes);
   };
-  const uint64_t wide_bytes = std::min(
-      memory.GetWideWriteShare(),
-      static_cast<uint64_t>(context.send_window.GetRate().GetBytesPerSecond() * kMaxWindowSeconds));
+  const size_t chain_count = may_stripe ? ComputeChainShare(context, 1) : 1;
+  const double wide_demand_bytes = std::max(
+      context.send_window.GetRate().GetBytesPerSecond() * kMaxWindowSeconds,
+      static_cast<double>((chain_count - 1) * tuning.min_stripe_bytes) / kStripeWindowFraction);
+  const uint64_t wide_bytes =
+      std::min(memory.GetWideWriteShare(), static_cast<uint64_t>(wide_demand_bytes));
   WritePlan plan{
+      .chain_count = chain_count,
       .stripe_bytes = tuning.min_stripe_bytes,
       .window_bytes = get_share(memory.stream_write_bytes + wide_bytes),
       .narrow_window_bytes = std::min(tuning.window_bytes, get_share(memory.stream_write_bytes))};
-  if (may_stripe) plan.chain_count = ComputeChainShare(context, 1);
   if (plan.chain_count == 1) {
     // A segment buffers only what awaits its sync and commit, since no other can take over the
     // rest.
@@ -78,14 +84,21 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
     plan.window_bytes = std::min(plan.window_bytes, may_stripe ? tuning.window_bytes : chain_bytes);
     plan.narrow_window_bytes = std::min(plan.narrow_window_bytes, plan.window_bytes);
   } else {
-    const auto window_bytes = static_cast<double>(plan.window_bytes);
-    plan.stripe_bytes = std::max<uint64_t>(
-        plan.stripe_bytes,
-        std::min(static_cast<uint64_t>(kStripeWindowFraction * window_bytes) / plan.chain_count,
-                 written_bytes / (kTailFactor * (plan.chain_count - 1))));
+    const auto stripes_bytes =
+        static_cast<uint64_t>(kStripeWindowFraction * static_cast<double>(plan.window_bytes));
+    plan.stripe_bytes = std::max(plan.stripe_bytes, stripes_bytes / chain_count);
   }
   if (may_stripe && written_bytes <= 2 * kInitialChainCount * tuning.min_stripe_bytes) {
-    plan.chain_count = std::max(plan.chain_count, kInitialChainCount);
+    plan.chain_count = std::max(chain_count, kInitialChainCount);
+  }
+  if (plan.chain_count > 1) {
+    const double path_rate = context.send_window.GetPath().GetBytesPerSecond();
+    const uint64_t first_stripe_bytes =
+        std::min(tuning.min_stripe_bytes,
+                 std::max(tuning.min_stripe_backlog_bytes,
+                          static_cast<uint64_t>(path_rate * kMaxFirstStripeSeconds)));
+    plan.stripe_bytes = std::clamp(written_bytes / (kTailFactor * (plan.chain_count - 1)),
+                                   first_stripe_bytes, plan.stripe_bytes);
   }
   return plan;
 }
