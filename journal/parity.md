@@ -41,6 +41,43 @@ The alternatives were rejected by calculation, and not built.
 - **A nearly full cluster removes stripes instead of replacing them.** A replacement takes space and 20 minutes before it frees any. Removing whenever the vacant
   bytes exceed the free space was rejected: a large purge in a cluster that is 80% full would strip most data of its parity for days.
 
-## Why it is off
+## Keeping up with writes
 
-`parity.enable` enables it. [The design](../docs/design/parity.md#limits) lists what is missing. Its cost to the main job has not been measured.
+Simulated: 15 servers with links of 12.5 MB/s, and chunks of 1 MiB written at a tenth of the write limit. A stripe then takes about a minute, in which 360 chunks arrive.
+
+| Variant | Chunks without parity after 300, 600 and 840 |
+|---|---|
+| A waiter holds exactly the rate that it needs to start | 276, 495, 539 |
+| **It holds a third, and needs 30%** | 227, 347, 334 |
+
+The first guess was too few jobs, or several jobs on one encoder. With links of 2 MB/s, seven jobs on random servers had a backlog of 542, and 15 jobs on the least busy
+servers did no better on the faster links. A trace of the requests showed that parity copies waited for 360 s in total and ran for 85 s. A running job reserved everything but the held
+rate, and the waiter needed more than that. Compaction starved behind a drain for the same reason.
+
+## Yielding to repair
+
+Two simulated rack repairs missed their bound once parity was on. In one, requests waited 15 s for sources that had lost power, and kept their rates: the repair ended 1.3 s after
+its bound. With a silence timeout of 1 s for those fetches it ended 1.1 s before it. In the other, one healthy request ran when the concurrent copies were planned, which
+lowered their rates for good. Requests of 16 KiB for each member instead of 64 KiB did not suffice. Encoding now pauses before a death is declared.
+
+## Safety rules
+
+Each rule was disabled in turn, and these tests failed:
+
+| Disabled | Test |
+|---|---|
+| Verification by another server | `ParityTest.DoesNotCommitParityThatFinalDisksHaveDamaged` |
+| The log's check that a replacement is complete | `StripeCommandsTest.ReplacementNeedsAllReferencedMembersAndTakesEffectAtItsCommit` |
+| Holds for the latest backup | `ParitySpaceTest.BackupKeepsItsStripesAfterTheirReplacement` |
+| The CRC check of a rebuilt member | `StripeReaderTest.DoesNotInstallMemberWithWrongCrc` |
+| The extra member of a degraded read | `StripeReaderTest.DegradedReadReturnsOnlyCheckedBytes` |
+| New ids for each attempt | `StripeCommandsTest.FaultOfAParityDiskAbortsTheStripeAndEachAttemptHasNewIds` |
+| Lengths from the log | `StripeReaderTest.IgnoresStoredBytesAfterCommittedLength` and others |
+| The Cauchy matrix | `ReedSolomonTest.ReproducesStoredParity` |
+
+## Default-size chunks
+
+One run on a busy machine, with ten servers at 500 MB/s in memory: 1.5 GiB in chunks of 128 and 256 MiB were encoded, read with three servers destroyed, and rebuilt. The peak
+resident memory of a chunkserver was 32 MB after the upload, 68 MB after encoding and 82 MB after the rebuild.
+
+A first demo deleted the three replica files of a chunk and read it back without decoding anything, because the servers still had the files open. Tests now truncate or overwrite them.

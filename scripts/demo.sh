@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Stores a large file in a local cluster, kills a rack, reads the file back and shows the repair.
+# Stores a large file in a local cluster, and reads it back after the destruction of all copies of a
+# chunk and after the loss of a rack. It shows the repair.
 # Usage: demo.sh BINARY. DEMO_SIZE_MIB sets the file size; the demo needs six times that in $TMPDIR.
 set -euo pipefail
 
@@ -31,6 +32,22 @@ print_heading "Store $size_mib MiB of random data"
 head --bytes "${size_mib}MiB" /dev/urandom >original.bin
 run_command rackfs put original.bin /archive.bin
 run_command rackfs status
+
+print_heading "Wait until every chunk has parity, which one server computes and another verifies"
+run_command rackfs wait-healthy --encoded --timeout 10m
+
+print_heading "Destroy all three copies of the first chunk"
+[[ $(rackfs locate /archive.bin --json) =~ \"chunk_id\":\ *\"([0-9a-f]+) ]]
+find cluster -name "${BASH_REMATCH[1]:?}*" -print -exec shred --iterations=1 --remove {} +
+
+print_heading "Read the file back from parity"
+run_command rackfs get /archive.bin decoded.bin
+run_command cmp original.bin decoded.bin
+rm decoded.bin
+echo "The copy is identical."
+
+print_heading "Wait until the chunk has been rebuilt"
+run_command rackfs wait-healthy --timeout 10m
 
 print_heading "Kill every process of rack2"
 mapfile -t pids < <(rackfs cluster ps cluster | awk '$3 == "rack2" { print $4 }')

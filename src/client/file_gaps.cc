@@ -67,6 +67,11 @@ Task<absl::StatusOr<FileGaps>> FindGapsInRange(ClientContext& context, FileRefer
         presence = co_await CheckSuspectReplicas(
             context, std::make_shared<proto::LocatedExtent>(extent), unanswered_disk_ids);
       }
+      const bool may_be_rebuilt =
+          extent.parity_state() == proto::LocatedExtent::PARITY_STATE_REBUILDABLE ||
+          extent.parity_state() == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE;
+      if (presence == ReplicaPresence::kAbsent && may_be_rebuilt)
+        presence = ReplicaPresence::kUnknown;
       if (presence != ReplicaPresence::kPresent) AppendRange(range, gaps.lost_ranges);
       gaps.has_unanswered_check |= presence == ReplicaPresence::kUnknown;
       if (presence == ReplicaPresence::kAbsent && !gaps.destroyed_range && !HasDeadServer(extent)) {

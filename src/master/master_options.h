@@ -30,9 +30,7 @@ struct MasterSettings {
   Duration trash_lifetime = 3 * 24h;
   Duration staging_lifetime = 7 * 24h;
   Duration compaction_interval = 1min;
-  // Parity lets a chunk survive the loss of all its replicas. It is off until the whole test suite
-  // has passed with it; see journal/parity.md.
-  bool enable_parity = false;
+  bool enable_parity = true;
   Duration parity_interval = 5min;
   ControlSettings control;
   PaxosSettings paxos;

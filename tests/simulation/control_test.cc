@@ -239,6 +239,8 @@ TEST_F(ControlTest, ScrubRepairsRotInPlaceOnThreeServersWithinOnePeriod) {
 }
 
 TEST_F(ControlTest, ScrubReadsEachReplicaOncePerPassAndSurvivesALeaderChange) {
+  // The disks would also count the reads of encoding.
+  options_.master.enable_parity = false;
   StartCluster(64);
   const auto count_read_bytes = [&] {
     uint64_t byte_count = 0;

@@ -13,6 +13,8 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kSliceConcurrency = 16;
+// A request that waits for a failed server keeps its rate from the repair of that server.
+constexpr Duration kSourceSilenceTimeout = 1s;
 
 class StripeComputation {
  public:
@@ -23,7 +25,9 @@ class StripeComputation {
         request_(request),
         deadline_(deadline),
         data_count_(CountDataMembers(request.stripe())),
-        reader_(server, disk, request.stripe(), request.bytes_per_second(), deadline) {}
+        reader_(server, disk, request.stripe(), request.bytes_per_second(), deadline) {
+    reader_.SetSilenceTimeout(kSourceSilenceTimeout);
+  }
 
   Task<absl::StatusOr<proto::ComputeStripeResponse>> ComputeRange() {
     Semaphore::Permit buffer_permit;

@@ -167,6 +167,7 @@ Task<absl::StatusOr<Buffer>> StripeReader::FetchMember(size_t index, uint64_t of
                       co_await limiter_.Acquire(EstimateWireBytes(length), deadline_));
   RepairSources sources(server_, disk_, member.chunk.chunk_id(), member.sources, limiter_,
                         deadline_);
+  sources.SetSilenceTimeout(silence_timeout_);
   sources.RequireCommittedChecksums(member.chunk);
   absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, length);
   member.is_failing = !data.ok();

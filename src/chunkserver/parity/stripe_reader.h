@@ -43,6 +43,9 @@ class StripeReader {
   // CRCs of the layout are not used.
   void DecodeForClient(MemberFetcher fetcher) { client_fetcher_ = std::move(fetcher); }
 
+  // See RepairSources::SetSilenceTimeout().
+  void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
+
   void SetRate(uint64_t bytes_per_second);
   // Returns the length of a range that keeps the pacing smooth.
   uint64_t ChooseSliceBytes() const;
@@ -79,6 +82,7 @@ class StripeReader {
   RateLimiter limiter_;
   std::vector<Member> members_;
   MemberFetcher client_fetcher_;
+  Duration silence_timeout_{};
 };
 
 }  // namespace rackfs

@@ -12,6 +12,8 @@ namespace {
 
 // Differs from the lanes of forwarded writes.
 constexpr uint32_t kFetchLane = 100;
+// A silence timeout must not end the connection of the fetches that have none.
+constexpr uint32_t kProbedFetchLane = 102;
 
 bool IsTransient(const absl::Status& status) {
   return !status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status);
@@ -192,7 +194,9 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     const TimePoint deadline = server_.runtime.GetTime() + server_.options.settings.stall_timeout;
     reply = co_await server_.rpc_client.Call(
         kFetchReplicaMethod, source.location.address(), request,
-        {.deadline = std::min(deadline, deadline_), .lane = kFetchLane});
+        {.deadline = std::min(deadline, deadline_),
+         .lane = silence_timeout_ > 0s ? kProbedFetchLane : kFetchLane,
+         .silence_timeout = silence_timeout_});
     is_queued = absl::IsDeadlineExceeded(reply.status()) &&
                 source.reply_count > initial_reply_count && deadline < deadline_;
   }

@@ -47,6 +47,9 @@ class RepairSources {
   // turns would all be incomplete at the deadline.
   void SetContinuationSlots(Semaphore& slots) { continuation_slots_ = &slots; }
 
+  // A fetch then fails once its source has been silent for `timeout`; see CallOptions.
+  void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
+
   // Makes `decoder` the last source of ReadRange().
   void SetDecoder(Decoder decoder) { decoder_ = std::move(decoder); }
 
@@ -128,6 +131,7 @@ class RepairSources {
   std::shared_ptr<ReplicaFile> local_replica_;
   std::vector<Source> sources_;
   Decoder decoder_;
+  Duration silence_timeout_{};
   size_t rotation_count_ = 0;
   // Empty if it is not known.
   proto::ChunkSummary committed_;

@@ -28,7 +28,7 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
                               ChunkId chunk_id) {
   if (!context.AllowsChanges()) return "the cluster is frozen or unconfirmed";
   const auto [redundancy, request] =
-      AssessChunk(context.GetChunks().GetReplicas(chunk_id), context.GetCatalog().GetDisks());
+      AssessChunk(GetChunkCopies(context.GetChunks(), chunk_id), context.GetCatalog().GetDisks());
   if (redundancy >= Redundancy::kNoLiveRack) {
     return absl::StrFormat("chunk %016x has no good replica on a live server; run `rackfs fsck`",
                            chunk_id);

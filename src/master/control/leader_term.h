@@ -13,6 +13,7 @@
 #include "master/control/parity_census.h"
 #include "master/control/placement/active_copysets.h"
 #include "master/control/placement/rebalancer.h"
+#include "master/control/placement/writable_space.h"
 #include "master/control/repair/rate_queue.h"
 #include "master/control/repair/repair_dispatcher.h"
 
@@ -48,6 +49,7 @@ class LeaderTerm final : public ClusterObserver {
     return HasWaitingRepairs() && (repair_queue_.GetByteCount(RepairPriority::kLastReplica) > 0 ||
                                    repair_queue_.GetByteCount(RepairPriority::kRepair) > 0);
   }
+  WritableSpace GetWritableSpace() { return writable_space_.GetSpace(); }
   RateQueue& GetRateQueue() { return rate_queue_; }
   const ParityCensus& GetParityCensus() const { return parity_census_; }
   StripeSpreadTracker& GetStripeSpreads() { return stripe_spreads_; }
@@ -107,6 +109,7 @@ class LeaderTerm final : public ClusterObserver {
   RepairDispatcher dispatcher_;
   Rebalancer rebalancer_;
   RateQueue rate_queue_{context_, budget_};
+  WritableSpaceCache writable_space_{context_};
   ParityCensus parity_census_{context_};
   EncodingState encoding_state_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.

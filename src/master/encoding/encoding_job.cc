@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 #include "common/crc32c.h"
 #include "common/error_proto.h"
@@ -14,6 +15,8 @@ namespace rackfs {
 namespace {
 
 constexpr int kMaxRangeAttemptCount = 4;
+// Below this, the overhead of a fetch exceeds what the budget leaves for it.
+constexpr uint64_t kMinRangeBytes = 16 * kKiB;
 constexpr Duration kRetryInterval = 1s;
 
 // Returns the number of members that are read at `offset`.
@@ -51,10 +54,27 @@ Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id) {
 }
 
 Task<absl::Status> EncodingJob::EncodeStripe(StripePlan plan) {
-  CO_RETURN_IF_ERROR(co_await StartStripe(std::move(plan)));
-  const absl::Status status = co_await CompleteStripe();
+  absl::Status status = co_await StartStripe(std::move(plan));
+  if (status.ok()) status = co_await CompleteStripe();
+  ReleaseServer();
   if (!status.ok()) co_await RemovePendingStripe(context_, stripe_id_);
   co_return status;
+}
+
+DiskIndex EncodingJob::AssignServer(const DiskList& candidates) {
+  ReleaseServer();
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const DiskIndex disk = std::ranges::min(candidates, {}, [&](DiskIndex candidate) {
+    return computing_servers_.count(catalog.GetDisk(candidate).server);
+  });
+  assigned_server_ = catalog.GetDisk(disk).server;
+  computing_servers_.insert(*assigned_server_);
+  return disk;
+}
+
+void EncodingJob::ReleaseServer() {
+  if (const auto server = std::exchange(assigned_server_, std::nullopt))
+    computing_servers_.erase(computing_servers_.find(*server));
 }
 
 Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
@@ -69,8 +89,10 @@ Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
     parity_length_ = std::max(parity_length_, member.length);
   }
   while (parity_disks_.size() < kStripeParityCount) {
-    CO_ASSIGN_OR_RETURN(const DiskList disks,
+    CO_ASSIGN_OR_RETURN(DiskList disks,
                         term_.PlaceParity(StripeOccupancy(member_servers), spread_));
+    if (parity_disks_.empty())
+      std::iter_swap(disks.begin(), std::ranges::find(disks, AssignServer(disks)));
     parity_disks_.push_back(disks);
     member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
     proto::StartStripe::ParityPlacement& placement = *start.add_parity_placements();
@@ -101,8 +123,16 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
     for (const DiskIndex disk : parity_disks_[index])
       parity.add_stored_disk_ids(context_.GetDiskId(disk));
   }
-  // The disks of one placement are in different racks, so this is not the encoder's server.
-  const DiskIndex verifier_disk = parity_disks_.front()[1];
+  const auto get_server = [&](DiskIndex disk) {
+    return context_.GetCatalog().GetDisk(disk).server;
+  };
+  DiskList candidates;
+  for (const DiskList& disks : parity_disks_) {
+    std::ranges::copy_if(disks, std::back_inserter(candidates), [&](DiskIndex disk) {
+      return get_server(disk) != get_server(GetEncoderDisk());
+    });
+  }
+  const DiskIndex verifier_disk = AssignServer(candidates);
   CO_ASSIGN_OR_RETURN(const Checksums stored_crc32cs,
                       co_await RunPhase(Phase::kVerification, verifier_disk));
   if (stored_crc32cs != parity_crc32cs_) {
@@ -128,7 +158,7 @@ Task<absl::StatusOr<EncodingJob::Checksums>> EncodingJob::RunPhase(Phase phase, 
         static_cast<uint64_t>(GetMinCapacity(ListResources(disk, request))) /
         CountInputs(layout, offset);
     const uint64_t length =
-        std::bit_floor(std::min(std::max(member_rate, kBlockBytes), GetMaxRangeBytes(layout)));
+        std::bit_floor(std::min(std::max(member_rate, kMinRangeBytes), GetMaxRangeBytes(layout)));
     request.set_length(std::min(length, parity_length_ - offset));
     CO_ASSIGN_OR_RETURN(const Checksums range_crc32cs, co_await ComputeRange(phase, disk, request));
     for (int index = 0; index < layout.members_size(); ++index) {

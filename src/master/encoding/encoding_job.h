@@ -2,7 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
+
+#include <absl/container/btree_set.h>
 
 #include "master/control/leader_term.h"
 #include "master/control/placement/stripe_planner.h"
@@ -25,10 +28,14 @@ class EncodingJob {
     std::function<bool()> should_hold_replaced_members;
   };
 
-  EncodingJob(LeaderTerm& term, StripeSpread spread, Callbacks callbacks)
+  // `computing_servers`, which must outlive the job, has the encoder or verifier of each running
+  // job.
+  EncodingJob(LeaderTerm& term, StripeSpread spread,
+              absl::btree_multiset<ServerIndex>& computing_servers, Callbacks callbacks)
       : term_(term),
         context_(term.GetContext()),
         spread_(spread),
+        computing_servers_(computing_servers),
         callbacks_(std::move(callbacks)) {}
 
   // Call it once. A failed job removes its stripe, unless the term has ended.
@@ -38,6 +45,9 @@ class EncodingJob {
   enum class Phase { kEncoding, kVerification };
   using Checksums = std::vector<uint32_t>;
 
+  // Returns the candidate whose server computes the fewest stripes, and counts this job there.
+  DiskIndex AssignServer(const DiskList& candidates);
+  void ReleaseServer();
   Task<absl::Status> StartStripe(StripePlan plan);
   Task<absl::Status> CompleteStripe();
   // Reads the whole stripe on the server of `disk`, and returns the CRC of each parity member.
@@ -63,7 +73,9 @@ class EncodingJob {
   LeaderContext& context_;
   // Of the parity.
   const StripeSpread spread_;
+  absl::btree_multiset<ServerIndex>& computing_servers_;
   const Callbacks callbacks_;
+  std::optional<ServerIndex> assigned_server_;
   StripeId stripe_id_ = 0;
   uint64_t parity_length_ = 0;
   std::vector<ChunkId> parity_chunk_ids_;

@@ -14,7 +14,7 @@ constexpr double kUtilizationWeight = 0.3;
 // linearly between these two utilizations.
 constexpr double kIdleUtilization = 0.15;
 constexpr double kBusyUtilization = 0.35;
-constexpr double kIdleJobsPerServer = 1.0 / 2;
+constexpr double kIdleJobsPerServer = 1;
 constexpr double kBusyJobsPerServer = 1.0 / 16;
 // Each job sends about one request a second through the leader.
 constexpr size_t kMaxJobCount = 1024;
@@ -73,6 +73,7 @@ double EncodingThrottle::GetRateFraction(JobId job_id) {
 double EncodingThrottle::GetPolicyFraction() const {
   const LeaderContext& context = term_.GetContext();
   if (!context.AllowsChanges() || term_.GetMonitor().IsRepairHeld() ||
+      term_.GetMonitor().IsRepairExpected() || term_.GetDispatcher().HasConcurrentCopies() ||
       term_.HasWaitingUrgentRepairs() || is_rebuild_waiting_()) {
     return 0;
   }

@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
-#include "master/control/placement/writable_space.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_reclaimer.h"
@@ -167,7 +166,7 @@ Task<> StripeEncoder::AddPlan(StripePlanner& planner, StripePlan plan) {
 Task<> StripeEncoder::StartJob(StripePlan plan) {
   while (context_.IsActive() && !throttle_.HasFreeSlot())
     co_await context_.Sleep(kSlotPollInterval);
-  if (!context_.IsActive()) co_return;
+  if (!co_await context_.EndSlice()) co_return;
   // Files may have been deleted during the wait.
   std::erase_if(plan.members, [&](const StripePlan::Member& member) {
     const ChunkRecord* record = context_.GetChunks().FindChunk(member.chunk_id);
@@ -176,7 +175,8 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
   if (plan.members.empty()) co_return;
   const uint64_t parity_bytes =
       kStripeParityCount * std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
-  if (pending_parity_bytes_ + parity_bytes > ComputeWritableBytes(context_) / kWritableSpaceDivisor)
+  if (pending_parity_bytes_ + parity_bytes >
+      term_.GetWritableSpace().byte_count / kWritableSpaceDivisor)
     co_return;
   for (const StripePlan::Member& member : plan.members) {
     const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id);
@@ -197,7 +197,7 @@ Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id,
   static auto& failures =
       GetCounter("rackfs_master_failed_stripes_total", "Attempts to encode a stripe that failed");
   EncodingJob job(
-      term_, shape_.spread,
+      term_, shape_.spread, computing_servers_,
       {.get_rate_fraction = [&] { return throttle_.GetRateFraction(job_id); },
        .should_hold_replaced_members = [&] { return ShouldHoldReplacedMembers(plan); }});
   const absl::Status status = co_await job.EncodeStripe(plan);
@@ -233,8 +233,9 @@ bool StripeEncoder::ShouldHoldReplacedMembers(const StripePlan& plan) const {
         held_bytes += state.GetChunks().FindChunk(chunk_id)->length;
     }
   }
-  return may_be_in_backup && term_.GetParityCensus().HasScannedTable() && !IsNearlyFull(context_) &&
-         held_bytes <= ComputeWritableBytes(context_) / kWritableSpaceDivisor;
+  const WritableSpace space = term_.GetWritableSpace();
+  return may_be_in_backup && term_.GetParityCensus().HasScannedTable() && !space.is_nearly_full &&
+         held_bytes <= space.byte_count / kWritableSpaceDivisor;
 }
 
 }  // namespace rackfs

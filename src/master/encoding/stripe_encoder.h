@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include <absl/container/btree_set.h>
+
 #include "master/control/leader_term.h"
 #include "master/control/placement/stripe_planner.h"
 #include "master/encoding/encoding_throttle.h"
@@ -45,6 +47,8 @@ class StripeEncoder {
   const MasterSettings& settings_;
   EncodingThrottle throttle_;
   TaskGroup jobs_;
+  // See EncodingJob.
+  absl::btree_multiset<ServerIndex> computing_servers_;
   // Of the current pass.
   StripeShape shape_;
   // The members that merges have rewritten beyond their allowance. Merges wait until it is zero.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/metrics.h"
-#include "master/control/placement/writable_space.h"
 #include "master/encoding/stripe_placement.h"
 
 namespace rackfs {
@@ -26,7 +25,8 @@ bool IsDeletedEverywhere(const LeaderContext& context, ChunkId chunk_id) {
 class StripeReclaimer {
  public:
   StripeReclaimer(LeaderTerm& term, bool is_encoding_enabled)
-      : context_(term.GetContext()),
+      : term_(term),
+        context_(term.GetContext()),
         outages_(term.GetTracker().GetStripeOutages()),
         is_encoding_enabled_(is_encoding_enabled),
         removals_(context_.runtime) {}
@@ -45,7 +45,7 @@ class StripeReclaimer {
 
   Task<> RemoveVacantStripes() {
     if (GetStripes().GetVacancies().empty()) co_return;
-    const bool is_nearly_full = IsNearlyFull(context_);
+    const bool is_nearly_full = term_.GetWritableSpace().is_nearly_full;
     for (std::pair<int64_t, StripeId> cursor = {INT64_MIN, 0}; context_.IsActive();) {
       const auto entry = GetStripes().GetVacancies().upper_bound(cursor);
       if (entry == GetStripes().GetVacancies().end()) break;
@@ -98,6 +98,7 @@ class StripeReclaimer {
     if ((co_await context_.Propose(std::move(command))).ok()) removals.Increment();
   }
 
+  LeaderTerm& term_;
   LeaderContext& context_;
   const StripeOutages& outages_;
   const bool is_encoding_enabled_;

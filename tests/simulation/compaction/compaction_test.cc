@@ -161,6 +161,8 @@ class BackupCompactionTest : public CompactionTest {
   // Compacts files after a backup, and checks that the replicas that it references remain.
   void SetUp() override {
     options_.master.trash_lifetime = 10min;
+    // The hold outlasts parity.interval, and the parity of one chunk would triple the stored bytes.
+    options_.master.enable_parity = false;
     StartCluster(1);
     SetCompactionRate(0);
     AppendRecords(kRecordCount);

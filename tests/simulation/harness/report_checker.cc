@@ -59,7 +59,9 @@ absl::Status ReportChecker::CheckStatus(const proto::ClusterStatus& status,
       if (chunks.FindChunk(chunk_id)->length == 0) continue;
       const size_t rack_count = CountUsableRacks(state, chunk_id);
       if (rack_count < kReplicaCount) RACKFS_COVERAGE_PROBE("report.degraded_chunk");
-      if (rack_count >= CountAssuredRacks(status.chunks())) continue;
+      // No file is unreadable without a parity or vacant member, but the cluster is degraded.
+      const size_t min_count = chunks.GetOwner(chunk_id) == kStripeOwner ? kReplicaCount - 1 : 0;
+      if (std::max(rack_count, min_count) >= CountAssuredRacks(status.chunks())) continue;
       return absl::InternalError(absl::StrFormat(
           "status is better than the disks: chunk_id=%016x reported_racks=%d actual_racks=%d",
           chunk_id, CountAssuredRacks(status.chunks()), rack_count));

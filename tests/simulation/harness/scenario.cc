@@ -119,6 +119,8 @@ Scenario DrawScenario(uint64_t seed) {
       .sample_size = random.ChooseValue<size_t>({2, 16}),
       .initial_cost = random.ChooseValue<Duration>({200ms, 2s})};
   if (random.DrawBernoulli(0.1)) scenario.faults.kinds.push_back(FaultKind::kStopChunkservers);
+  scenario.cluster.master.enable_parity = true;
+  scenario.cluster.master.parity_interval = random.ChooseValue<Duration>({500ms, 3s, 10s});
   return scenario;
 }
 
@@ -170,6 +172,15 @@ Scenario DrawLargeScenario(uint64_t seed) {
   scenario.cluster.disks_per_chunkserver = random.ChooseValue({2, 5, 12});
   scenario.cluster.zone_count = random.ChooseValue({0, 2, 3, 3, 4});
   scenario.cluster.master.control.zone_timeout = random.GetDuration(5s, 40s);
+  return scenario;
+}
+
+Scenario DrawParityScenario(uint64_t seed) {
+  Scenario scenario = seed % 2 == 0 ? DrawRestoreScenario(seed) : DrawScenario(seed);
+  scenario.cluster.rack_count = std::max<size_t>(scenario.cluster.rack_count, 5);
+  scenario.cluster.chunkservers_per_rack = 2;
+  scenario.cluster.master.control.initial_feature_level = kMaxFeatureLevel;
+  scenario.destroys_members = true;
   return scenario;
 }
 

@@ -42,6 +42,8 @@ struct Scenario {
   bool ends_with_rollback = false;
   // Before the final purge, the masters return to a backup of a random instant of the load, and
   // then to a backup of its end, which must restore every file.
+  // After the repair, and again after a restore, members of a stripe lose all their replicas.
+  bool destroys_members = false;
   bool restores_backups = false;
   // A stream commits several times before its acknowledgement, and each sync hides an earlier
   // commit of unsynced bytes. This audits them all, which is too slow for long chunks.
@@ -69,6 +71,9 @@ Scenario DrawStreamScenario(uint64_t seed);
 
 // Like DrawScenario(), with 7 to 12 racks, up to four zones and up to 12 disks in a server.
 Scenario DrawLargeScenario(uint64_t seed);
+
+// Enough servers for parity, which must then replace destroyed members. Even seeds restore backups.
+Scenario DrawParityScenario(uint64_t seed);
 
 // DrawScenario(), or for every fourth seed a stream scenario in which most syncs are deferred.
 Scenario DrawDefaultScenario(uint64_t seed);

@@ -13,6 +13,7 @@
 #include "simulation/harness/recovery_procedures.h"
 #include "simulation/harness/report_checker.h"
 #include "simulation/harness/simulation_log.h"
+#include "simulation/harness/stripe_damage.h"
 
 namespace rackfs {
 namespace {
@@ -68,7 +69,7 @@ class Simulation {
     ScheduleMasterCheck();
     for (const auto phase :
          {&Simulation::CreateFiles, &Simulation::RunLoad, &Simulation::VerifyFiles,
-          &Simulation::WaitForRepair, &Simulation::RestoreBackups,
+          &Simulation::WaitForRepair, &Simulation::DestroyMembers, &Simulation::RestoreBackups,
           scenario_.ends_with_rollback ? &Simulation::RollBackMasters : &Simulation::PurgeFiles}) {
       if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
     }
@@ -166,7 +167,33 @@ class Simulation {
     ASSIGN_OR_RETURN(const FileChecksums checksums, ReadAllFiles());
     if (checksums != expected_checksums) return absl::InternalError("the restored files differ");
     checker_.ForgetAppliedIndex();
-    return WaitForCondition(&InvariantChecker::CheckFullRedundancy);
+    RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
+    return DestroyMembers();
+  }
+
+  // One destroyed member must be readable at once, and two must be rebuilt.
+  absl::Status DestroyMembers() {
+    if (!scenario_.destroys_members) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const FileChecksums expected_checksums, ReadAllFiles());
+    const auto check_is_protected = [this](InvariantChecker& checker) {
+      RETURN_IF_ERROR(CheckIsEncoded(cluster_));
+      return checker.CheckFullRedundancy();
+    };
+    RETURN_IF_ERROR(WaitForCondition(check_is_protected));
+    SeededRandom& random = world_.GetRandom();
+    const size_t member_count = random.GetInRange(1, 2);
+    DestroyRandomMembers(cluster_, member_count);
+    if (random.DrawBernoulli(0.5)) {
+      world_.RunFor(random.GetDuration(0s, 5s));
+      if (ServerNode* leader = cluster_.FindLeader()) {
+        leader->host->CutPower();
+        cluster_.StartNode(*leader);
+      }
+    }
+    if (member_count > 1) RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
+    ASSIGN_OR_RETURN(const FileChecksums checksums, ReadAllFiles());
+    if (checksums != expected_checksums) return absl::InternalError("the decoded files differ");
+    return WaitForCondition(check_is_protected);
   }
 
   absl::StatusOr<FileChecksums> ReadAllFiles() {

@@ -47,6 +47,8 @@ TEST_F(RepeatedFaultTest, RackThatIsUpMostOfTheTimeIsDrained) {
 }
 
 TEST_F(RepeatedFaultTest, RareOutagesCauseNoCopy) {
+  // The outages outlast parity.interval, and parity would add replicas.
+  options_.master.enable_parity = false;
   StartCluster(8);
   const std::set<std::string> replicas = ListReplicas(SelectNodes());
   RunOutages(SelectNodes("chunkserver0-"), 6, 8s, 80s);

@@ -172,7 +172,8 @@ bool DeletionChecker::IsChunkVerified(DiskIndex disk, ChunkId chunk_id,
 bool DeletionChecker::IsChunkAtRisk(ChunkId chunk_id) const {
   // The catalog can lack a disk until the monitor has refreshed its server.
   if (context_.GetCatalog().GetDiskCount() < context_.GetServers().GetDiskCount()) return true;
-  return AssessChunk(context_.GetChunks().GetReplicas(chunk_id), context_.GetCatalog().GetDisks())
+  return AssessChunk(GetChunkCopies(context_.GetChunks(), chunk_id),
+                     context_.GetCatalog().GetDisks())
              .redundancy > Redundancy::kSurplus;
 }
 

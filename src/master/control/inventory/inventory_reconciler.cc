@@ -246,7 +246,7 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
   if (!replica && record != nullptr && length > record->length &&
       !state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) &&
       state.GetServers().GetDisk(disk).is_reconciled &&
-      IsFullyReplicated(state.GetChunks().GetReplicas(chunk_id),
+      IsFullyReplicated(GetChunkCopies(state.GetChunks(), chunk_id),
                         context_.GetCatalog().GetDisks())) {
     return;
   }

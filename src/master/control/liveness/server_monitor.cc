@@ -13,6 +13,9 @@
 namespace rackfs {
 namespace {
 
+// Covers the next refresh of the server, or the time from its death to the first repair task.
+constexpr Duration kRepairExpectationLifetime = 2s;
+
 constexpr Duration kRefreshInterval = 100ms;
 // For each refresh. It gives the 3 s by which the mean wait of a disk lags.
 constexpr double kRecentChunkDecay = 0.97;
@@ -188,6 +191,7 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
   dying_servers_.erase(server_index);
   if (IsDeathImminent(server_index)) {
+    repair_expectation_end_ = context_.GetTime() + kRepairExpectationLifetime;
     context_.liveness.AnnounceRepair();
     if (GetOutageTime(server_index) + kDeathSpread >= context_.settings.dead_timeout) {
       dying_servers_.insert(server_index);

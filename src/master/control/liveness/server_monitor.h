@@ -46,6 +46,8 @@ class ServerMonitor {
 
   // True if a server will be dead within kDeathSpread unless it is heard.
   bool IsDeathPending() const { return !dying_servers_.empty(); }
+  // Like IsDeathPending(), but early enough for a background request to end before the repair.
+  bool IsRepairExpected() const { return context_.GetTime() < repair_expectation_end_; }
 
   bool IsLive(ServerIndex server_index) const {
     return server_index < servers_.size() && servers_[server_index].is_live;
@@ -123,6 +125,7 @@ class ServerMonitor {
   ConditionVariable change_;
   absl::btree_set<ServerIndex> changed_servers_;
   absl::btree_set<ServerIndex> dying_servers_;
+  TimePoint repair_expectation_end_ = TimePoint::min();
   std::vector<Server> servers_;
   size_t probed_index_ = 0;
   std::vector<DiskTimes> disk_times_;

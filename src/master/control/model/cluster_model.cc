@@ -140,7 +140,8 @@ void ClusterModel::QueueLostReplicas(const std::vector<PlacementPolicy::Placemen
   }
   ChunkId chunk_id = 0;
   for (const auto& [first, second, third] : placements) {
-    const RepairRequest request = *AssessChunk({{first}, {second}, {third}}, views).request;
+    const RepairRequest request =
+        *AssessChunk({.replicas = {{first}, {second}, {third}}}, views).request;
     for (size_t count = 0; count < chunks_per_sample; ++count) {
       queue_.PutChunk(++chunk_id, chunk_bytes, request);
     }

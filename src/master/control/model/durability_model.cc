@@ -197,7 +197,8 @@ void DurabilityModel::AssessSample(SampleIndex sample) {
   // Later trials must not count the loss again.
   if (layout_.ListLiveDisks(sample).empty()) layout_.RebuildSample(sample);
   const auto [first, second, third] = layout_.GetSample(sample);
-  const ChunkAssessment assessment = AssessChunk({{first}, {second}, {third}}, layout_.GetDisks());
+  const ChunkAssessment assessment =
+      AssessChunk({.replicas = {{first}, {second}, {third}}}, layout_.GetDisks());
   if (assessment.request) {
     queue_.PutChunk(sample, ReplicaLayout::kSampleBytes, *assessment.request);
   } else {

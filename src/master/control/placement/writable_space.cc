@@ -8,6 +8,7 @@ namespace rackfs {
 namespace {
 
 constexpr uint64_t kNearlyFullDivisor = 10;
+constexpr Duration kCacheLifetime = 1s;
 
 }  // namespace
 
@@ -26,13 +27,17 @@ uint64_t ComputeWritableBytes(const LeaderContext& context) {
   return ComputeFileCapacity(std::move(rack_bytes));
 }
 
-bool IsNearlyFull(const LeaderContext& context) {
-  std::vector<uint64_t> rack_bytes(context.GetServers().GetRackCount());
-  for (const DiskView& view : context.GetCatalog().GetDisks()) {
+WritableSpace WritableSpaceCache::GetSpace() {
+  if (context_.GetTime() < expiry_) return space_;
+  expiry_ = context_.GetTime() + kCacheLifetime;
+  std::vector<uint64_t> rack_bytes(context_.GetServers().GetRackCount());
+  for (const DiskView& view : context_.GetCatalog().GetDisks()) {
     if (view.IsInService()) rack_bytes[view.rack] += view.capacity_bytes;
   }
-  return ComputeWritableBytes(context) <
-         ComputeFileCapacity(std::move(rack_bytes)) / kNearlyFullDivisor;
+  space_.byte_count = ComputeWritableBytes(context_);
+  space_.is_nearly_full =
+      space_.byte_count < ComputeFileCapacity(std::move(rack_bytes)) / kNearlyFullDivisor;
+  return space_;
 }
 
 }  // namespace rackfs

@@ -8,10 +8,10 @@ namespace {
 
 class Assessor {
  public:
-  Assessor(const ReplicaList& replicas, std::span<const DiskView> disks,
-           const RepairHistory& history, std::optional<ReplicaMove> move,
-           const DiskList& unlisted_disks)
-      : replicas_(replicas),
+  Assessor(const ChunkCopies& copies, std::span<const DiskView> disks, const RepairHistory& history,
+           std::optional<ReplicaMove> move, const DiskList& unlisted_disks)
+      : replicas_(copies.replicas),
+        policy_(copies.policy),
         disks_(disks),
         history_(history),
         move_(move),
@@ -21,7 +21,7 @@ class Assessor {
     ChunkAssessment assessment = {.request = PlanNextStep()};
     const CopySpread healthy_spread = GetSpread(SelectGoodDisks(DiskCondition::kHealthy));
     const int tolerated_count = RedundancyPolicy::CountToleratedFailures(healthy_spread);
-    if (kStandardRedundancy.IsSatisfied(healthy_spread)) {
+    if (policy_.IsSatisfied(healthy_spread)) {
       const bool is_trimmed =
           assessment.request && assessment.request->priority == RepairPriority::kTrim;
       assessment.redundancy = is_trimmed ? Redundancy::kSurplus : Redundancy::kFull;
@@ -53,7 +53,7 @@ class Assessor {
                              .needs_all_sources = true,
                              .expiry_count = history_.expiry_count};
     if (!HasAllCopies(request.sources)) return std::nullopt;
-    request.sources.resize(kStandardRedundancy.GetCopyCount());
+    request.sources.resize(policy_.GetCopyCount());
     std::ranges::sort(request.sources);
     return request;
   }
@@ -81,7 +81,7 @@ class Assessor {
   CopySpread GetSpread(const DiskList& selection) const { return ComputeSpread(selection, disks_); }
 
   bool HasAllCopies(const DiskList& selection) const {
-    return kStandardRedundancy.IsSatisfied(GetSpread(selection));
+    return policy_.IsSatisfied(GetSpread(selection));
   }
 
   bool HasGoodReplica(DiskCondition worst_condition) const {
@@ -124,7 +124,8 @@ class Assessor {
     const DiskList kept_disks =
         SelectGoodDisks(DiskCondition::kOverdue, /*excludes_draining=*/true);
     const CopySpread present_spread = GetSpread(SelectReliableDisks(DiskCondition::kSuspect));
-    if (RedundancyPolicy::CountToleratedFailures(present_spread) <= 0) {
+    if (!policy_.IsSatisfied(present_spread) &&
+        RedundancyPolicy::CountToleratedFailures(present_spread) <= 0) {
       return PlanCopy(RepairPriority::kLastReplica, kept_disks);
     }
     if (!HasAllCopies(SelectReliableDisks(DiskCondition::kOverdue))) {
@@ -133,7 +134,7 @@ class Assessor {
     if (!HasAllCopies(kept_disks)) {
       return PlanCopy(RepairPriority::kDrain, kept_disks);
     }
-    if (kStandardRedundancy.HasSurplus(replicas_.size())) return PlanTrim();
+    if (policy_.HasSurplus(replicas_.size())) return PlanTrim();
     return move_ ? PlanMove(kept_disks) : std::nullopt;
   }
 
@@ -251,6 +252,7 @@ class Assessor {
   }
 
   const ReplicaList& replicas_;
+  const RedundancyPolicy policy_;
   const std::span<const DiskView> disks_;
   const RepairHistory& history_;
   const std::optional<ReplicaMove> move_;
@@ -259,28 +261,32 @@ class Assessor {
 
 }  // namespace
 
-bool IsFullyReplicated(const ReplicaList& replicas, std::span<const DiskView> disks) {
+ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id) {
+  return {chunks.GetReplicas(chunk_id),
+          RedundancyPolicy(chunks.FindChunk(chunk_id)->GetCopyCount())};
+}
+
+bool IsFullyReplicated(const ChunkCopies& copies, std::span<const DiskView> disks) {
   CopySpread spread;
-  for (const Replica& replica : replicas) {
+  for (const Replica& replica : copies.replicas) {
     const DiskView& view = disks[replica.disk_index];
     if (replica.state != ReplicaState::kGood || !view.IsInService()) return false;
     spread.AddCopy(view.GetDomain());
   }
-  return kStandardRedundancy.IsSatisfied(spread) &&
-         !kStandardRedundancy.HasSurplus(replicas.size());
+  return copies.policy.IsSatisfied(spread) && !copies.policy.HasSurplus(copies.replicas.size());
 }
 
-ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
+ChunkAssessment AssessChunk(const ChunkCopies& copies, std::span<const DiskView> disks,
                             const RepairHistory& history, std::optional<ReplicaMove> move,
                             const DiskList& unlisted_disks) {
-  if (!move && IsFullyReplicated(replicas, disks)) return {};
-  return Assessor(replicas, disks, history, move, unlisted_disks).Assess();
+  if (!move && IsFullyReplicated(copies, disks)) return {};
+  return Assessor(copies, disks, history, move, unlisted_disks).Assess();
 }
 
-std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
+std::optional<RepairRequest> PlanVerification(const ChunkCopies& copies,
                                               std::span<const DiskView> disks,
                                               const RepairHistory& history) {
-  return Assessor(replicas, disks, history, std::nullopt, {}).PlanVerification();
+  return Assessor(copies, disks, history, std::nullopt, {}).PlanVerification();
 }
 
 }  // namespace rackfs

@@ -117,6 +117,15 @@ enum class Redundancy : uint8_t {
 };
 inline constexpr size_t kRedundancyCount = 7;
 
+// The replicas that a chunk has, and the policy that says how many it needs.
+struct ChunkCopies {
+  ReplicaList replicas;
+  RedundancyPolicy policy = kStandardRedundancy;
+};
+
+// The chunk must exist.
+ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id);
+
 struct ChunkAssessment {
   // Counts the racks with a good replica on a healthy disk. kLost also requires that no replica on
   // a suspect disk and no merge of damaged replicas can restore the chunk. kReconciling is like
@@ -125,19 +134,19 @@ struct ChunkAssessment {
   std::optional<RepairRequest> request;
 };
 
-// `disks` is indexed by DiskIndex. Returns true for exactly three good replicas on disks in
-// service in three racks.
-bool IsFullyReplicated(const ReplicaList& replicas, std::span<const DiskView> disks);
+// `disks` is indexed by DiskIndex. Returns true for exactly the required copies, all good and on
+// disks in service in distinct racks.
+bool IsFullyReplicated(const ChunkCopies& copies, std::span<const DiskView> disks);
 
 // `unlisted_disks` may hold further replicas, which are sources and never count.
-ChunkAssessment AssessChunk(const ReplicaList& replicas, std::span<const DiskView> disks,
+ChunkAssessment AssessChunk(const ChunkCopies& copies, std::span<const DiskView> disks,
                             const RepairHistory& history = {},
                             std::optional<ReplicaMove> move = std::nullopt,
                             const DiskList& unlisted_disks = {});
 
 // Returns a trim that removes nothing, and so only verifies three replicas in three racks, or
 // nullopt if there are none.
-std::optional<RepairRequest> PlanVerification(const ReplicaList& replicas,
+std::optional<RepairRequest> PlanVerification(const ChunkCopies& copies,
                                               std::span<const DiskView> disks,
                                               const RepairHistory& history = {});
 

@@ -19,11 +19,12 @@ class ChunkAssessmentTest : public ::testing::Test {
   }
 
   ChunkAssessment Assess(const ReplicaList& replicas = {{0}, {1}, {2}}) const {
-    return AssessChunk(replicas, disks_, history_, move_);
+    return AssessChunk({replicas, policy_}, disks_, history_, move_);
   }
 
   std::vector<DiskView> disks_ = {{.rack = 0}, {.rack = 1}, {.rack = 2},
                                   {.rack = 3}, {.rack = 4}, {.rack = 0}};
+  RedundancyPolicy policy_ = kStandardRedundancy;
   RepairHistory history_;
   std::optional<ReplicaMove> move_;
 };
@@ -35,14 +36,25 @@ TEST_F(ChunkAssessmentTest, SuspectReplicaIsCountedButNotReplaced) {
   EXPECT_FALSE(Assess().request);
 }
 
+TEST_F(ChunkAssessmentTest, ChunkWithOneCopyIsCopiedOnlyByADrain) {
+  policy_ = RedundancyPolicy(1);
+  EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kFull);
+  EXPECT_FALSE(Assess({{0}}).request);
+  EXPECT_THAT(Assess({{0}, {1}}).request->trimmed_disks, ElementsAre(1));
+  disks_[0].is_draining = true;
+  EXPECT_EQ(Assess({{0}}).request->priority, RepairPriority::kDrain);
+  SetCondition(0, DiskCondition::kDead);
+  EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kLost);
+}
+
 TEST_F(ChunkAssessmentTest, DeadReplicaIsReplacedFromEitherSurvivor) {
   SetCondition(1, DiskCondition::kDead);
   EXPECT_EQ(Assess().request, (RepairRequest{.sources = {0, 2}, .kept_disks = {0, 2}}));
 }
 
 TEST_F(ChunkAssessmentTest, DiskThatIsListedAndUnlistedIsOneSource) {
-  const ChunkAssessment assessment =
-      AssessChunk({{0, kDamaged}, {1, kDamaged}, {2, kDamaged}}, disks_, history_, move_, {1, 3});
+  const ChunkAssessment assessment = AssessChunk(
+      {.replicas = {{0, kDamaged}, {1, kDamaged}, {2, kDamaged}}}, disks_, history_, move_, {1, 3});
   EXPECT_THAT(assessment.request.value_or(RepairRequest()).sources, ElementsAre(0, 1, 2, 3));
 }
 

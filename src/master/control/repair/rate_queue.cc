@@ -5,8 +5,10 @@ namespace {
 
 // A transfer starts only with this fraction of the rate that its narrowest resource allows.
 constexpr double kMinRateFraction = 0.3;
+// A waiter holds more, because a running transfer takes all the rest for its next request.
+constexpr double kHeldRateFraction = 1.0 / 3;
 // All waiters together hold at most this fraction of a resource, so they cannot block each other.
-constexpr double kMaxHeldFraction = 0.65;
+constexpr double kMaxHeldFraction = 0.7;
 constexpr Duration kHolderPollInterval = 20ms;
 constexpr Duration kPollInterval = 100ms;
 
@@ -23,15 +25,16 @@ Task<absl::StatusOr<uint64_t>> RateQueue::ReserveRate(ResourceList resources,
       budget_.ReserveRate(resources, rate);
       co_return rate;
     }
-    if (held_rates_.GetAvailableRate(resources, fraction * kMaxHeldFraction) <= min_rate) {
+    const auto held_rate = static_cast<uint64_t>(capacity * fraction * kHeldRateFraction);
+    if (held_rates_.GetAvailableRate(resources, fraction * kMaxHeldFraction) <= held_rate) {
       co_await context_.Sleep(kPollInterval);
       continue;
     }
-    held_rates_.ReserveRate(resources, min_rate);
-    budget_.GetPlannedRates().ReserveRate(resources, min_rate);
+    held_rates_.ReserveRate(resources, held_rate);
+    budget_.GetPlannedRates().ReserveRate(resources, held_rate);
     co_await context_.Sleep(kHolderPollInterval);
-    budget_.GetPlannedRates().ReleaseRate(resources, min_rate);
-    held_rates_.ReleaseRate(resources, min_rate);
+    budget_.GetPlannedRates().ReleaseRate(resources, held_rate);
+    held_rates_.ReleaseRate(resources, held_rate);
   }
 }
 

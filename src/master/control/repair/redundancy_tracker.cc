@@ -152,9 +152,9 @@ std::optional<RepairPriority> RedundancyTracker::FindPriority(ChunkId chunk_id) 
 }
 
 bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
-  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  const ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
   return !moves_.contains(chunk_id) && !busy_chunk_ids_.contains(chunk_id) &&
-         IsFullyReplicated(replicas, scanner_.GetAssessedDisks());
+         IsFullyReplicated(copies, scanner_.GetAssessedDisks());
 }
 
 void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
@@ -270,15 +270,15 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
 }
 
 ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
-  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  const ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
   const RepairHistory history = backoffs_.GetHistory(chunk_id);
   const auto move = moves_.find(chunk_id);
   ChunkAssessment assessment =
-      AssessChunk(replicas, scanner_.GetAssessedDisks(), history,
+      AssessChunk(copies, scanner_.GetAssessedDisks(), history,
                   move == moves_.end() ? std::nullopt : std::optional(move->second),
                   context_.GetState().FindUnlistedReplicas(chunk_id));
   if (!assessment.request && verification_requests_.contains(chunk_id)) {
-    assessment.request = PlanVerification(replicas, scanner_.GetAssessedDisks(), history);
+    assessment.request = PlanVerification(copies, scanner_.GetAssessedDisks(), history);
   }
   if (assessment.request && history.file_bytes > 0) {
     const uint32_t length = context_.GetChunks().FindChunk(chunk_id)->length;
@@ -300,7 +300,7 @@ void RedundancyTracker::UpdateQueue(ChunkId chunk_id, uint32_t length,
   if (!request) {
     queue_.RemoveChunk(chunk_id);
     if (backoffs_.HasHistory(chunk_id) && length > 0 &&
-        !IsFullyReplicated(context_.GetChunks().GetReplicas(chunk_id),
+        !IsFullyReplicated(GetChunkCopies(context_.GetChunks(), chunk_id),
                            scanner_.GetAssessedDisks())) {
       backoffs_.ResetBackoff(chunk_id);
     } else {

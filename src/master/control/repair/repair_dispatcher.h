@@ -33,6 +33,8 @@ class RepairDispatcher {
   // Runs a copy that the scheduler has not created, and releases its planned rate.
   Task<> RunCopyTask(RepairTask task);
 
+  // True until the nominal end of a short repair whose copies all run at once.
+  bool HasConcurrentCopies() const { return context_.GetTime() < plan_end_time_; }
   size_t GetRunningTaskCount() const { return running_task_count_; }
   uint64_t GetRunningByteCount() const { return running_byte_count_; }
 
