@@ -94,21 +94,27 @@ void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes) {
     pending_bytes_by_disk_.erase(fetch.route.disk_id);
   }
   rate_.FinishRequest(fetch.request, received_bytes, context_.runtime.GetTime());
-  // The first samples omit the pieces that are still in transit.
-  if (rate_.GetDeliveredBytes() < 2 * kFrameBytes) return;
-  const double rate = rate_.GetBytesPerSecond();
   if (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes) {
-    SetWidth(context_.read_health.GetPath().GetWidth(rate, kMinDiskUtilization));
+    SetWidth(
+        context_.read_health.GetPath().GetWidth(rate_.GetBytesPerSecond(), kMinDiskUtilization));
   }
-  const uint64_t memory_bytes =
-      kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
-  window_bytes_ = std::max(
-      kFrameBytes,
-      std::min({window_bytes_, memory_bytes, static_cast<uint64_t>(rate * kMaxWindowSeconds)}));
+  LimitWindow();
 }
 
 void ReadWindow::RecordWait(uint64_t length) {
   window_bytes_ += IsWide() ? kWideGrowthFactor * length : length;
+  LimitWindow();
+}
+
+void ReadWindow::LimitWindow() {
+  // Before the first piece has ended, there is no rate.
+  if (rate_.GetDeliveredBytes() == 0) return;
+  const auto rate_bytes = static_cast<uint64_t>(rate_.GetBytesPerSecond() * kMaxWindowSeconds);
+  const uint64_t memory_bytes =
+      kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
+  // A piece starts anywhere within the window, so a fraction would admit another one.
+  window_bytes_ = std::max(
+      kFrameBytes, std::min({window_bytes_, memory_bytes, rate_bytes}) / kFrameBytes * kFrameBytes);
 }
 
 uint64_t ReadWindow::GetLargePieceBytes() const {

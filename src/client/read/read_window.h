@@ -52,6 +52,7 @@ class ReadWindow {
  private:
   uint64_t GetLargePieceBytes() const;
   uint64_t GetMaxDiskBytes() const;
+  void LimitWindow();
   void SetWidth(size_t width);
 
   ClientContext& context_;
