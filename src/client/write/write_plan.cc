@@ -13,11 +13,11 @@ constexpr size_t kInitialChainCount = 4;
 
 // All streams of a client together buffer this much of their rate in the memory of wide transfers,
 // or more if the shortest stripes need it.
-constexpr double kMaxWindowSeconds = 0.15;
+constexpr double kMaxWindowSeconds = 2;
 
 // The stripes of all chains fill this part of the window. The rest covers syncs, commits and slow
 // chains.
-constexpr double kStripeWindowFraction = 0.5;
+constexpr double kStripeWindowFraction = 2.0 / 3;
 
 // After the last byte is accepted, the chains finish their stripes one after the other. Short
 // stripes at the start of a stream keep that below 1 / (2 * kTailFactor) of its duration.
@@ -83,6 +83,10 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
                                  2 * context.send_window.GetPath().GetRoundTripBytes();
     plan.window_bytes = std::min(plan.window_bytes, may_stripe ? tuning.window_bytes : chain_bytes);
     plan.narrow_window_bytes = std::min(plan.narrow_window_bytes, plan.window_bytes);
+  } else {
+    const auto stripes_bytes =
+        static_cast<uint64_t>(kStripeWindowFraction * static_cast<double>(plan.window_bytes));
+    plan.stripe_bytes = std::max(plan.stripe_bytes, stripes_bytes / chain_count);
   }
   if (may_stripe && written_bytes <= 2 * kInitialChainCount * tuning.min_stripe_bytes) {
     plan.chain_count = std::max(chain_count, kInitialChainCount);

@@ -20,8 +20,8 @@ struct WriteTuning {
   uint64_t chain_window_bytes = 3 * kWriteBurstBytes;
   // A chunk is left for another one after at least this many bytes, which bounds the number of
   // extents, and only while its chain has this backlog.
-  uint64_t min_stripe_bytes = 8 * kMiB;
-  uint64_t min_stripe_backlog_bytes = 8 * kMiB;
+  uint64_t min_stripe_bytes = 32 * kMiB;
+  uint64_t min_stripe_backlog_bytes = 16 * kMiB;
   // A shorter read stream would not repay the connections to further disks.
   uint64_t min_wide_read_bytes = 8 * kMiB;
   // See MemoryBudget. The clients of a simulation stand for separate processes.
