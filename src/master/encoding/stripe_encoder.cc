@@ -152,7 +152,10 @@ std::vector<StripePlan::Member> StripeEncoder::ListMembers(
     if (record.referenced_bytes == 0) continue;
     if (!context_.GetState().IsEncodable(chunk_id)) return {};
     const DiskList disks = ListGoodDisks(context_, chunk_id);
-    if (disks.size() != kReplicaCount) return {};
+    if (!kStandardRedundancy.IsSatisfied(context_.GetCatalog().GetSpread(disks)) ||
+        kStandardRedundancy.HasSurplus(disks.size())) {
+      return {};
+    }
     members.push_back({chunk_id, record.length, GetServerSet(context_.GetCatalog(), disks)});
   }
   return members;

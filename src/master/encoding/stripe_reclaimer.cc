@@ -81,7 +81,8 @@ class StripeReclaimer {
   bool IsNeededForDecoding(const Stripe& stripe) const {
     return !stripe.IsPending() && std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId id) {
       return context_.GetChunks().FindChunk(id)->referenced_bytes > 0 &&
-             ListGoodDisks(context_, id).size() <= 1;
+             RedundancyPolicy::CountToleratedFailures(
+                 context_.GetCatalog().GetSpread(ListGoodDisks(context_, id))) <= 0;
     });
   }
 
