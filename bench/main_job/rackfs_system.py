@@ -33,10 +33,12 @@ def is_rack_repaired(administrator: CommandLine, lost_count: int) -> bool:
 
 
 class RackfsSystem(StorageSystem):
-    def __init__(self, network: ShapedNetwork, disks: EmulatedDisks, checkout: Path) -> None:
+    def __init__(self, network: ShapedNetwork, disks: EmulatedDisks, checkout: Path,
+                 uses_cache: bool = False) -> None:
         """`checkout` has the binary and the shared library in build/release."""
         super().__init__(network, disks)
         self.checkout = checkout
+        self.uses_cache = uses_cache
         self.build_directory = checkout / "build/release"
         self.cluster = ShapedCluster(network, str(self.build_directory / "rackfs"),
                                      self.hardware.disks_per_server)
@@ -47,6 +49,9 @@ class RackfsSystem(StorageSystem):
             compilation = executor.submit(compile_rackfs_load, self.checkout)
             self.disks.run_script("create", self.hardware.file_system)
         self.load_program = compilation.result()
+        has_cache = b"chunkserver.cache_size" in self.cluster.run_command("settings")
+        if has_cache and not self.uses_cache:
+            settings = {"chunkserver.cache_size": "0B", **settings}
         self.cluster.create_nodes({
             "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
             "disk.bandwidth": f"{self.hardware.disk_bandwidth:.0f}B/s",

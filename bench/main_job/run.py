@@ -100,7 +100,8 @@ def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSyst
         for host in hardware.list_client_hosts():
             network.set_host_bandwidth(host.get_name(), CLIENT_LINK_FACTOR * link_bandwidth)
         system = (CephSystem(network, disks) if name == "ceph"
-                  else RackfsSystem(network, disks, Path(name).resolve()))
+                  else RackfsSystem(network, disks, Path(name).resolve(),
+                                    uses_cache=bool(arguments.hot_readers)))
         assignments = arguments.ceph_set if name == "ceph" else arguments.set
         system.start_cluster(dict(assignment.split("=", 1) for assignment in assignments),
                              max(MIN_SCRUB_PERIOD_SECONDS, disk_bytes / hardware.get_scrub_rate()))

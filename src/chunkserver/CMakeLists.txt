@@ -1,5 +1,5 @@
 rackfs_add_module(chunkserver
-  SUBDIRECTORIES disk parity repair replica service
+  SUBDIRECTORIES cache disk parity repair replica service
   DEPENDS rackfs_erasure rackfs_protocol
   TEST_DEPENDS rackfs_simulated_runtime)
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <string_view>
 
+#include "chunkserver/cache/cache_service.h"
 #include "chunkserver/disk_loader.h"
 #include "chunkserver/repair/fetch_service.h"
 #include "chunkserver/service/admission_service.h"
@@ -74,7 +75,8 @@ void PublishStatus(ServerContext& server) {
   server.exchange.PublishStatus({std::move(heartbeat), server.runtime.GetTime()});
 }
 
-void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_service) {
+void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_service,
+                         CacheService& cache_service) {
   const MasterView view = server.exchange.GetMasterView();
   const BandwidthSettings& bandwidth = server.options.bandwidth;
   const uint64_t host_share = bandwidth.host_bandwidth / view.host_server_count;
@@ -91,16 +93,18 @@ void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_serv
   server.client_traffic_limiter.SetGuaranteedRate(
       view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
   admission_service.SampleLinkUsage(std::min(host_share, rack_share));
+  cache_service.UpdateLimits(std::min(host_share, rack_share), view.is_repair_active);
 }
 
-Task<> RunPeriodicWork(ServerContext& server, AdmissionService& admission_service) {
+Task<> RunPeriodicWork(ServerContext& server, AdmissionService& admission_service,
+                       CacheService& cache_service) {
   StampWriter stamp_writer(server);
   while (true) {
     co_await server.runtime.Sleep(server.options.settings.heartbeat_interval);
     stamp_writer.StoreLatestStamp();
     PublishStatus(server);
     server.read_ahead_cache.EvictIdleWindows();
-    UpdateNetworkLimits(server, admission_service);
+    UpdateNetworkLimits(server, admission_service, cache_service);
   }
 }
 
@@ -113,6 +117,7 @@ struct Chunkserver::Components {
         rpc_server(runtime, server.keys, GetRpcServerOptions(server)),
         fetch_service(server, rpc_server),
         admission_service(server, rpc_server),
+        cache_service(server, rpc_server),
         heartbeat_runtime(second_runtime),
         heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.exchange) {}
 
@@ -120,6 +125,7 @@ struct Chunkserver::Components {
   RpcServer rpc_server;
   FetchService fetch_service;
   AdmissionService admission_service;
+  CacheService cache_service;
   Runtime& heartbeat_runtime;
   HeartbeatSender heartbeat_sender;
 };
@@ -128,7 +134,7 @@ Chunkserver::Chunkserver(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKe
                          ChunkserverOptions options)
     : components_(std::make_unique<Components>(runtime, heartbeat_runtime, std::move(keys),
                                                std::move(options))) {
-  RegisterClientHandlers(components_->server, components_->rpc_server);
+  RegisterClientHandlers(components_->server, components_->cache_service, components_->rpc_server);
   RegisterWriteHandlers(components_->server, components_->rpc_server);
   RegisterLeaderHandlers(components_->server, components_->rpc_server);
 }
@@ -141,7 +147,8 @@ Task<absl::Status> Chunkserver::Start() {
   CO_RETURN_IF_ERROR(components_->rpc_server.Start());
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) disk->StartBackgroundTasks();
   PublishStatus(server);
-  server.runtime.Spawn(RunPeriodicWork(server, components_->admission_service));
+  server.runtime.Spawn(
+      RunPeriodicWork(server, components_->admission_service, components_->cache_service));
   components_->heartbeat_runtime.Post([components = components_.get()] {
     components->heartbeat_runtime.Spawn(components->heartbeat_sender.SendHeartbeats());
   });

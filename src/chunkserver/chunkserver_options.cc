@@ -12,6 +12,9 @@ void ChunkserverSettings::Register(SettingsRegistry& registry) {
                        "Time of a random access to one disk. A shorter one is detected.");
   registry.AddSize("chunkserver.memory_limit", &memory_limit_bytes, 64 * kMiB, 1024 * kGiB,
                    "Bound on the buffers and caches of one chunkserver.");
+  registry.AddSize("chunkserver.cache_size", &cache_bytes, 0, 1024 * kGiB,
+                   "Memory, beyond chunkserver.memory_limit, for blocks that many clients read at "
+                   "once. Zero makes every read reach a disk.");
   registry.AddSize("chunkserver.disk_reserve", &disk_reserve_bytes, 0, 1024 * kGiB,
                    "Free space below which a disk refuses new data, so that seals, deletions and "
                    "restarts still work. At most 2% of the disk is reserved.");

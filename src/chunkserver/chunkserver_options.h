@@ -22,6 +22,8 @@ struct ChunkserverSettings {
   uint64_t disk_reserve_bytes = 256 * kMiB;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
+  // Not a setting. The simulator sets it, so that its few clients reach the cache servers.
+  bool treats_all_reads_as_popular = false;
 
   void Register(SettingsRegistry& registry);
 };

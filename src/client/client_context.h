@@ -4,6 +4,7 @@
 #include "client/masters/client_session.h"
 #include "client/masters/master_client.h"
 #include "client/memory_budget.h"
+#include "client/read/cache_reader.h"
 #include "client/read/read_health.h"
 #include "client/request_admitter.h"
 #include "client/retry.h"
@@ -91,6 +92,7 @@ struct ClientContext {
   size_t pending_frame_count = 0;
   WriteHealth write_health{runtime};
   ReadHealth read_health{runtime, config.rack};
+  CacheReader cache_reader{runtime, rpc, masters};
   // When a replica last answered a request of CheckFile().
   TimePoint verification_time = TimePoint::min();
   ChunkPool chunk_pool{*this};

@@ -42,7 +42,9 @@ def start_cluster(cluster, create_file_system):
     for number in range(1, 4):
         create_file_system(cluster.directory / f"rack{number}", 2 * GIB)
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=4MiB", settings={
-        "chunkserver.memory_limit": CHUNKSERVER_MEMORY_LIMIT})
+        "chunkserver.memory_limit": CHUNKSERVER_MEMORY_LIMIT,
+        # The files would fit into the cache, so the disks would not limit the reads.
+        "chunkserver.cache_size": 0})
 
 
 @pytest.fixture

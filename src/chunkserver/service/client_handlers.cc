@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "chunkserver/cache/cache_service.h"
 #include "chunkserver/parity/degraded_read.h"
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
@@ -45,26 +46,25 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
   co_return AdmittedRead{disk, std::move(grant), std::move(ticket)};
 }
 
-// Returns DataLoss if `replica` contradicts the token of `read`, or if it could be another
+// Returns DataLoss if `replica` contradicts `grant`, or if it could be another
 // cluster's file. The arguments must outlive the task.
-Task<absl::Status> CheckGrantedContent(const AdmittedRead& read, ReplicaFile& replica) {
-  CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, read.grant));
-  const bool needs_match = read.grant.has_committed_chunk() &&
-                           !IsClusterSpecific(replica.chunk_id) &&
-                           !read.grant.trusts_legacy_replicas();
+Task<absl::Status> CheckGrantedContent(ServedDisk& disk, const proto::ChunkGrant& grant,
+                                       ReplicaFile& replica) {
+  CO_ASSIGN_OR_RETURN(const ContentMatch match, co_await MatchGrantedRange(replica, grant));
+  const bool needs_match = grant.has_committed_chunk() && !IsClusterSpecific(replica.chunk_id) &&
+                           !grant.trusts_legacy_replicas();
   if (match == ContentMatch::kEqual || (match == ContentMatch::kUnknown && !needs_match)) {
     co_return absl::OkStatus();
   }
   // A longer prefix may belong to a token from before a restore of the masters.
-  if (replica.length >= read.grant.committed_chunk().length())
-    read.disk->store.ReportDamage(replica);
+  if (replica.length >= grant.committed_chunk().length()) disk.store.ReportDamage(replica);
   co_return absl::DataLossError(absl::StrFormat(
       "%s: chunk_id=%016x disk_id=%016x",
       match == ContentMatch::kDifferent
           ? "replica contradicts the committed checksum"
           : "damaged replica of a chunk from before feature level 3 may belong to another cluster; "
             "set repair.trust_legacy_replicas=true on the masters to read its intact blocks",
-      replica.chunk_id, read.disk->id));
+      replica.chunk_id, disk.id));
 }
 
 uint64_t EstimateReadBytes(const proto::ReadChunkRequest& request) {
@@ -91,6 +91,7 @@ uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
 
 // The arguments must outlive the task.
 Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
+                                                  CacheService& cache_service,
                                                   const RequestContext& context,
                                                   const AdmittedRead& read,
                                                   const proto::ReadChunkRequest& request) {
@@ -99,19 +100,25 @@ Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
     co_return co_await ReadDegradedRange(server, *read.disk, context, read.grant,
                                          *std::move(stripe), request.offset(), request.length());
   }
-  CO_ASSIGN_OR_RETURN(const auto replica, co_await read.disk->store.GetReplica(chunk_id));
-  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
-  co_return co_await read.disk->store.ReadRange(replica, request.offset(), request.length(),
-                                                IoContext(context.team_id, context.deadline));
+  CO_ASSIGN_OR_RETURN(const auto replica, co_await OpenGrantedReplica(*read.disk, read.grant));
+  const auto load_range = [&](uint64_t offset, uint64_t length) {
+    return read.disk->store.ReadRange(replica, offset, length,
+                                      IoContext(context.team_id, context.deadline));
+  };
+  co_return co_await cache_service.ReadReplicaRange(
+      {chunk_id, request.offset(), request.length(), context.deadline, std::cref(load_range)},
+      context.connection_id, request.accepts_redirect());
 }
 
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
-    ServerContext& server, RequestContext context, Message<proto::ReadChunkRequest> request) {
+    ServerContext& server, CacheService& cache_service, RequestContext context,
+    Message<proto::ReadChunkRequest> request) {
   const proto::ReadChunkRequest& header = request.header;
   CO_ASSIGN_OR_RETURN(const AdmittedRead read,
                       co_await AdmitRead(server, context, header, kMaxFrameBytes,
                                          context.has_own_pool ? 0 : EstimateReadBytes(header)));
-  CO_ASSIGN_OR_RETURN(BlockRange range, co_await ReadGrantedRange(server, context, read, header));
+  CO_ASSIGN_OR_RETURN(BlockRange range,
+                      co_await ReadGrantedRange(server, cache_service, context, read, header));
   server.client_reads.AddBytes(range.data.size());
   auto reply = MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
   const BandwidthSettings& bandwidth = server.options.bandwidth;
@@ -130,7 +137,7 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
   const ChunkId chunk_id = read.grant.chunk_id();
   auto load = header.verify_data() ? store.ReloadReplica(chunk_id) : store.GetReplica(chunk_id);
   CO_ASSIGN_OR_RETURN(const auto replica, co_await load);
-  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(read, *replica));
+  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(*read.disk, read.grant, *replica));
   Message<proto::CheckRangeResponse> reply;
   if (!header.verify_data()) {
     const auto crc32c = co_await CombineStoredChecksums(*replica, header.offset(), header.length());
@@ -187,8 +194,10 @@ Task<absl::StatusOr<Message<proto::EchoPayloadResponse>>> EchoPayload(
 
 }  // namespace
 
-void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
-  rpc_server.RegisterHandler(kReadChunkMethod, std::bind_front(ReadChunk, std::ref(server)),
+void RegisterClientHandlers(ServerContext& server, CacheService& cache_service,
+                            RpcServer& rpc_server) {
+  rpc_server.RegisterHandler(kReadChunkMethod,
+                             std::bind_front(ReadChunk, std::ref(server), std::ref(cache_service)),
                              EstimateReadBytes, std::bind_front(SelectReadPool, std::cref(server)));
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),
                              EstimateCheckBytes);
@@ -197,13 +206,26 @@ void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kEchoPayloadMethod, std::bind_front(EchoPayload, std::ref(server)));
 }
 
-Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,
-                                                uint64_t offset, BlockRange range) {
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> OpenGrantedReplica(
+    ServedDisk& disk, const proto::ChunkGrant& grant) {
+  CO_ASSIGN_OR_RETURN(auto replica, co_await disk.store.GetReplica(grant.chunk_id()));
+  CO_RETURN_IF_ERROR(co_await CheckGrantedContent(disk, grant, *replica));
+  co_return replica;
+}
+
+Message<proto::ReadChunkResponse> MakeBlockReply(ChunkId chunk_id, uint64_t offset,
+                                                 BlockRange range) {
   Message<proto::ReadChunkResponse> reply{.payload = std::move(range.data)};
   reply.header.set_chunk_id(chunk_id);
   reply.header.set_offset(offset);
   reply.header.mutable_block_lengths()->Add(range.block_lengths.begin(), range.block_lengths.end());
   reply.header.mutable_block_crc32cs()->Add(range.block_crc32cs.begin(), range.block_crc32cs.end());
+  return reply;
+}
+
+Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,
+                                                uint64_t offset, BlockRange range) {
+  auto reply = MakeBlockReply(chunk_id, offset, std::move(range));
   const DiskCostModel& model = disk.device.GetCostModel();
   reply.header.set_prefers_large_reads(model.GetAmortizingBytes(model.GetSeekTime()) > kMiB &&
                                        disk.device.GetExpectedWait() >

@@ -5,10 +5,20 @@
 
 namespace rackfs {
 
-// Registers WriteChunk, ReadChunk, CheckRange and ProbeLink. `server` must outlive `rpc_server`.
-void RegisterClientHandlers(ServerContext& server, RpcServer& rpc_server);
+class CacheService;
 
-// Returns the reply to a read of `chunk_id` at `offset`.
+// Registers ReadChunk, CheckRange and ProbeLink. The arguments must outlive Runtime::Shutdown().
+void RegisterClientHandlers(ServerContext& server, CacheService& cache_service,
+                            RpcServer& rpc_server);
+
+// Returns DataLoss if the replica contradicts `grant`, or if it could be another cluster's file.
+// The arguments must outlive the task.
+Task<absl::StatusOr<std::shared_ptr<ReplicaFile>>> OpenGrantedReplica(
+    ServedDisk& disk, const proto::ChunkGrant& grant);
+
+// These return the reply to a read of `chunk_id` at `offset`. The second adds the load of `disk`.
+Message<proto::ReadChunkResponse> MakeBlockReply(ChunkId chunk_id, uint64_t offset,
+                                                 BlockRange range);
 Message<proto::ReadChunkResponse> MakeReadReply(const ServedDisk& disk, ChunkId chunk_id,
                                                 uint64_t offset, BlockRange range);
 

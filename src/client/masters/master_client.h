@@ -50,6 +50,13 @@ class MasterClient {
     return CallMasters(method, std::move(request), /*needs_leader=*/true, options);
   }
 
+  // For a request that needs neither the leader nor a credit.
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> CallAnyMaster(Method<Request, Response> method, Request request,
+                                               MasterCallOptions options) {
+    return CallMasters(method, std::move(request), /*needs_leader=*/false, options);
+  }
+
   // Makes one attempt, on the master that answered the latest call for the leader.
   template <typename Request, typename Response>
   Task<absl::StatusOr<Message<Response>>> CallKnownLeader(Method<Request, Response> method,

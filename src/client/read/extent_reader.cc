@@ -167,7 +167,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                          .deadline = deadline,
                          .uses_fetch_workers = route.uses_fetch_workers,
                          .is_continuation = has_made_progress_,
-                         .timeout_factor = timeout_factor_};
+                         .timeout_factor = timeout_factor_,
+                         .file_id = extents_->GetFileInfo().file_id};
   const TimePoint start_time = context_.runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const HedgedReadResult result,
                       co_await ReadWithHedges(context_, read, order, is_cancelled_));

@@ -54,6 +54,7 @@ class HedgedRead {
       auto& [index, result] = *completion;
       if (result.ok()) co_return HedgedReadResult{*std::move(result), index};
       const absl::Status& error = result.status();
+      if (read_.accepts_redirect && IsRedirect(error)) co_return error;
       errors.AddError(read_.extent->replicas(index), error);
       if (absl::IsUnavailable(error) && !IsOverloaded(error)) unreachable_indexes_.push_back(index);
       if (started_count_ < order_.size()) StartNextAttempt();
@@ -123,6 +124,20 @@ class HedgedRead {
 Task<absl::StatusOr<HedgedReadResult>> ReadWithHedges(ClientContext& context, ReplicaRead read,
                                                       std::vector<size_t> order,
                                                       const bool& is_cancelled) {
+  CacheReader& cache_reader = context.cache_reader;
+  if (!cache_reader.IsPopular(read.file_id) || order.empty()) {
+    read.accepts_redirect = cache_reader.AcceptsRedirects();
+    HedgedRead hedged_read(context, read, order);
+    absl::StatusOr<HedgedReadResult> result = co_await hedged_read.RunAttempts(is_cancelled);
+    if (!IsRedirect(result.status())) co_return result;
+    cache_reader.MarkPopular(read.file_id);
+  }
+  absl::StatusOr<VerifiedRange> range = co_await cache_reader.ReadPrefix(
+      {read.file_id, read.extent, read.chunk_range, read.deadline});
+  if (range.ok()) co_return HedgedReadResult{*std::move(range), order.front()};
+  // The replicas could not take the load of the cache servers.
+  if (IsOverloaded(range.status())) co_return range.status();
+  read.accepts_redirect = false;
   HedgedRead hedged_read(context, std::move(read), std::move(order));
   co_return co_await hedged_read.RunAttempts(is_cancelled);
 }

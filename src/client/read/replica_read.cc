@@ -35,6 +35,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_disk_id(replica.disk_id());
   request.set_offset(chunk_offset);
   request.set_length(length);
+  request.set_accepts_redirect(read.accepts_redirect);
   request.set_is_continuation(read.is_continuation && read.GetLane() == kLargeReadLane);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();

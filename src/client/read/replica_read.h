@@ -19,6 +19,9 @@ struct ReplicaRead {
   bool is_continuation = false;
   // Multiplies the timeout of each call.
   int timeout_factor = 1;
+  // Selects the cache servers of a popular range.
+  FileId file_id = 0;
+  bool accepts_redirect = false;
 };
 
 // Returns a nonempty verified prefix of the range. Follows ReadHealth::RecordStart().

@@ -48,6 +48,9 @@ class ChunkLocator {
 
   void AddCapacity(proto::QueryResponse& response);
 
+  // True if readers should avoid the server.
+  bool IsServerSilent(ServerIndex server_index) const;
+
  private:
   const ServerTable& GetServers() const { return state_.GetClusterState().GetServers(); }
   DiskSpace ComputeFileSpace() const;
@@ -58,7 +61,6 @@ class ChunkLocator {
   void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
                    proto::ChunkGrant& grant) const;
   const char* DescribeReplica(Replica replica) const;
-  bool IsServerSilent(ServerIndex server_index) const;
   std::string SignGrant(proto::ChunkGrant grant) const;
 
   Runtime& runtime_;

@@ -87,6 +87,7 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       commit_verifier_(runtime, chunkserver_client, keys, log, locator),
       refusal_auditor_(runtime),
       delegations_(runtime, rpc_server, log),
+      cache_locator_(rpc_server, keys, log, locator),
       mutation_credits_(runtime, {}),
       query_credits_(runtime, {}),
       mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),

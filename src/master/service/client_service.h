@@ -8,6 +8,7 @@
 #include "master/delegation/delegation_service.h"
 #include "master/expiry_manager.h"
 #include "master/service/audit_log.h"
+#include "master/service/cache_locator.h"
 #include "master/service/chunk_locator.h"
 #include "master/service/commit_verifier.h"
 #include "master/service/credit_allocator.h"
@@ -73,6 +74,7 @@ class ClientService {
   CommitVerifier commit_verifier_;
   RefusalAuditor refusal_auditor_;
   DelegationService delegations_;
+  CacheLocator cache_locator_;
   // Separate, so that a slow log does not delay queries.
   CreditAllocator mutation_credits_;
   CreditAllocator query_credits_;

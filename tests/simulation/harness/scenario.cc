@@ -121,6 +121,7 @@ Scenario DrawScenario(uint64_t seed) {
   if (random.DrawBernoulli(0.1)) scenario.faults.kinds.push_back(FaultKind::kStopChunkservers);
   scenario.cluster.master.enable_parity = true;
   scenario.cluster.master.parity_interval = random.ChooseValue<Duration>({500ms, 3s, 10s});
+  scenario.cluster.chunkserver.treats_all_reads_as_popular = random.DrawBernoulli(0.3);
   return scenario;
 }
 

@@ -1,0 +1,36 @@
+# Popular files
+
+## Problem
+
+64 readers of the same 256 MiB got 765 MB/s from 40 servers whose links carry 4,780. Only the servers with a replica took part, and each read its disk once for every reader.
+A crowd also took the links that a repair needed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A cache on the servers with a replica | Kept, but alone it is limited by their links |
+| The leader adds replicas on disk, and removes them later | Not built. Under the 25% cap one copy of 256 MiB takes 9 s, longer than the whole read should. It also needs logged state, and rules that keep those replicas from counting as redundancy |
+| Readers fetch from each other | Not built. Clients accept no connections, and are not trusted |
+| Other servers cache 1 MiB segments in memory, chosen by file id and offset (chosen) | Starts within a round trip. The replicas send the file about once, and each of 40 servers holds 6 MiB of it. No state on the masters |
+
+The masters sign the replicas into the token. If the client named them, it could make a server connect to any address.
+
+## What each step changed
+
+Simulated with `popular_file_benchmark`: 40 reference servers, a new file, one seed.
+
+| Step | 64 readers of 256 MiB, MB/s | Disk reads for each byte of the file |
+|---|---|---|
+| No cache | 845 | 65 |
+| Cache servers; a block is popular from its third reader | 2,604 | 6.9 |
+| The whole chunk is then popular, and the client remembers the file | 3,430 | 1.2 |
+| The same without pacing the cache servers | 1,643 | 1.2 |
+
+With popularity for each block, the first two readers of each replica were never redirected, and kept those links full. Pacing was meant to protect other traffic, but also doubles
+the crowd's own rate: without it, the fetch of a segment waits on the replica's link behind that server's own replies.
+
+500 readers of 32 MiB got 3,021 MB/s, and the longest wait was 2.9 s.
+
+On 15 servers at a fifth of the speed, with 1 MiB chunks, a rack repair ended 0.4 s before its bound of about 7 s without readers. Beside 64 readers it ended 0.2 s after it, and 6.2 s
+without the cache; beside 200, 0.8 and 15 s. At a fortieth of the speed, where one segment takes a third of a second, the cache did not help the repair at all.

@@ -1,0 +1,140 @@
+#include "chunkserver/cache/cache_service.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "chunkserver/cache/replica_fetch.h"
+#include "chunkserver/service/chunk_token.h"
+#include "chunkserver/service/client_handlers.h"
+#include "common/coverage_probe.h"
+#include "common/metrics.h"
+
+namespace rackfs {
+namespace {
+
+// The fraction of the link that popular chunks may take on a server with their replica, and that of
+// a cache server's rate that one segment may take.
+constexpr double kMaxReplicaFraction = 0.25;
+constexpr double kMaxSegmentFraction = 0.5;
+
+// Cached reads get the payload rate of the link, less repair's share and a multiple of other
+// client traffic, which can thus grow. They always get the minimum.
+constexpr double kPayloadFraction = 0.94;
+constexpr double kOtherTrafficFactor = 1.5;
+constexpr double kMinCacheFraction = 0.25;
+
+constexpr uint64_t kPoolBytes = 32 * kMiB;
+constexpr Duration kMaxQueueDelay = 3s;
+
+uint64_t EstimateReplyBytes(const proto::ReadCacheRequest& request) {
+  return std::clamp(request.length(), kBlockBytes, kCacheSegmentBytes);
+}
+
+}  // namespace
+
+CacheService::CacheService(ServerContext& server, RpcServer& rpc_server)
+    : server_(server),
+      cache_(server.runtime, server.options.settings.cache_bytes),
+      bandwidth_(server.options.bandwidth.host_bandwidth),
+      cache_rate_(static_cast<double>(bandwidth_)),
+      pacer_(server.runtime, {.records_wait_time = false}),
+      sample_time_(server.runtime.GetTime()) {
+  if (server.options.settings.cache_bytes == 0) return;
+  rpc_server.RegisterHandler(kReadCacheMethod, std::bind_front(&CacheService::ReadCache, this),
+                             EstimateReplyBytes, std::bind_front(&CacheService::SelectPool, this));
+}
+
+Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read read,
+                                                                uint64_t connection_id,
+                                                                bool accepts_redirect) {
+  const TimePoint now = server_.runtime.GetTime();
+  const ChunkserverSettings& settings = server_.options.settings;
+  const bool is_forced = settings.treats_all_reads_as_popular;
+  if (settings.cache_bytes == 0 ||
+      !(is_forced || demand_.RecordRead(now, read.chunk_id, read.offset, connection_id))) {
+    co_return co_await read.load_range(read.offset, read.length);
+  }
+  const double max_served_bytes = kMaxReplicaFraction * static_cast<double>(bandwidth_);
+  if (accepts_redirect && (is_forced || replica_served_bytes_.GetValue(now) >= max_served_bytes)) {
+    co_return MakeRedirectError();
+  }
+  replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
+  CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
+  co_return std::move(result.range);
+}
+
+void CacheService::UpdateLimits(uint64_t bandwidth, bool is_repair_active) {
+  cache_.EvictEntries();
+  bandwidth_ = bandwidth;
+  const TimePoint now = server_.runtime.GetTime();
+  // Most written bytes are forwarded, and so use the outgoing link too.
+  const uint64_t other_bytes =
+      server_.client_reads.GetBytes() + server_.client_writes.GetBytes() - cache_served_bytes_;
+  const double other_rate =
+      static_cast<double>(other_bytes - std::exchange(sampled_other_bytes_, other_bytes)) /
+      ToSeconds(now - std::exchange(sample_time_, now));
+  const auto link_rate = static_cast<double>(bandwidth);
+  const double client_rate = is_repair_active
+                                 ? static_cast<double>(GetGuaranteedClientRate(bandwidth))
+                                 : kPayloadFraction * link_rate;
+  cache_rate_ =
+      std::max(client_rate - kOtherTrafficFactor * other_rate, kMinCacheFraction * link_rate);
+  pacer_.SetLimit(
+      {.bytes_per_second = static_cast<uint64_t>(cache_rate_) + 1, .records_wait_time = false});
+}
+
+std::optional<AdmissionPool> CacheService::SelectPool(const proto::ReadCacheRequest& request) {
+  const absl::StatusOr<proto::ChunkGrant> grant =
+      CheckToken(server_, request.cache_token(), proto::ChunkGrant::OPERATION_READ,
+                 request.offset(), request.length());
+  if (!grant.ok()) return std::nullopt;
+  const TimePoint now = server_.runtime.GetTime();
+  DecayingSum& served_bytes = demand_.GetServedBytes(now, grant->chunk_id(), request.offset());
+  if (request.accepts_redirect() &&
+      served_bytes.GetValue(now) >= kMaxSegmentFraction * cache_rate_) {
+    return std::nullopt;
+  }
+  served_bytes.AddAmount(now, static_cast<double>(std::min(request.length(), kCacheSegmentBytes)));
+  return AdmissionPool{.limits = {.max_bytes = kPoolBytes,
+                                  .max_running_count = kPoolBytes / kBlockBytes,
+                                  .max_queue_delay = kMaxQueueDelay}};
+}
+
+Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> CacheService::ReadCache(
+    RequestContext context, Message<proto::ReadCacheRequest> request) {
+  const proto::ReadCacheRequest& header = request.header;
+  CO_RETURN_IF_ERROR(ValidateRange(header.offset(), header.length(), kCacheSegmentBytes));
+  CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
+                      CheckToken(server_, header.cache_token(), proto::ChunkGrant::OPERATION_READ,
+                                 header.offset(), header.length()));
+  if (!context.has_own_pool) co_return MakeRedirectError();
+  BlockCache::Read read{
+      .chunk_id = grant.chunk_id(),
+      .offset = header.offset(),
+      .length = header.length(),
+      .deadline = context.deadline,
+      .load_range = std::bind_front(FetchFromReplicas, std::ref(server_), std::cref(context),
+                                    std::cref(grant), std::cref(header.cache_token()))};
+  CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
+  const uint64_t byte_count = result.range.data.size();
+  CO_RETURN_IF_ERROR((co_await pacer_.Acquire(byte_count, context.deadline)).status());
+  RACKFS_COVERAGE_PROBE("chunkserver.cache_server_read");
+  cache_served_bytes_ += byte_count;
+  server_.client_reads.AddBytes(byte_count);
+  auto reply = MakeBlockReply(grant.chunk_id(), header.offset(), std::move(result.range));
+  reply.header.set_is_cache_hit(result.is_hit);
+  co_return reply;
+}
+
+Task<absl::StatusOr<BlockCache::Result>> CacheService::ReadThroughCache(BlockCache::Read read) {
+  static prometheus::Counter& hit_bytes =
+      GetCounter("rackfs_chunkserver_cache_hit_bytes_total",
+                 "Bytes of popular data that were served from memory.");
+  absl::StatusOr<BlockCache::Result> result = co_await cache_.ReadRange(std::move(read));
+  if (result.ok() && result->is_hit)
+    hit_bytes.Increment(static_cast<double>(result->range.data.size()));
+  co_return result;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "chunkserver/cache/block_cache.h"
+#include "chunkserver/cache/demand_tracker.h"
+#include "chunkserver/server_context.h"
+#include "protocol/cache_methods.h"
+#include "rpc/rpc_server.h"
+
+namespace rackfs {
+
+// Serves the blocks that several clients read at about the same time from memory. Beyond a quarter
+// of its link, a server with a replica redirects their readers to the cache servers that the
+// masters name, each of which fetches some segments. The masters do not know of those copies, so
+// they never count as redundancy. Checks, scrubbing and repair do not use it. See
+// journal/popular-files.md.
+//
+// Thread ownership: belongs to the server's runtime. Lifetime: must outlive Runtime::Shutdown().
+class CacheService {
+ public:
+  CacheService(ServerContext& server, RpcServer& rpc_server);
+
+  // Returns the result of `read.load_range`, or the cached bytes, or a redirect error.
+  Task<absl::StatusOr<BlockRange>> ReadReplicaRange(BlockCache::Read read, uint64_t connection_id,
+                                                    bool accepts_redirect);
+
+  // Call periodically, with the lower of this server's shares of its link and of the rack's uplink.
+  void UpdateLimits(uint64_t bandwidth, bool is_repair_active);
+
+ private:
+  // Returns nullopt for a request that is to be redirected, and so must not queue.
+  std::optional<AdmissionPool> SelectPool(const proto::ReadCacheRequest& request);
+  Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadCache(
+      RequestContext context, Message<proto::ReadCacheRequest> request);
+  Task<absl::StatusOr<BlockCache::Result>> ReadThroughCache(BlockCache::Read read);
+
+  ServerContext& server_;
+  BlockCache cache_;
+  DemandTracker demand_;
+  // The popular bytes that this server has sent as the holder of a replica.
+  DecayingSum replica_served_bytes_;
+  uint64_t bandwidth_;
+  // Paces ReadCache, so that it takes only what other traffic leaves.
+  double cache_rate_;
+  RateLimiter pacer_;
+  // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
+  uint64_t cache_served_bytes_ = 0;
+  uint64_t sampled_other_bytes_ = 0;
+  TimePoint sample_time_;
+};
+
+}  // namespace rackfs

@@ -1,0 +1,75 @@
+#include "chunkserver/cache/replica_fetch.h"
+
+#include <algorithm>
+
+#include "chunkserver/service/client_handlers.h"
+#include "protocol/block_checksums.h"
+#include "protocol/chunkserver_methods.h"
+
+namespace rackfs {
+namespace {
+
+// Above the lanes that forward writes.
+constexpr uint32_t kFetchLane = 64;
+
+// The segments of a run come from one replica, which saves seeks.
+constexpr uint64_t kRunBytes = 4 * kMiB;
+
+// A slow replica leaves time for the others.
+constexpr Duration kFetchTimeout = 2s;
+
+Task<absl::StatusOr<BlockRange>> FetchRange(ServerContext& server, Address address,
+                                            ChunkId chunk_id, proto::ReadChunkRequest request,
+                                            CallOptions options) {
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await server.rpc_client.Call(kReadChunkMethod, address, request, std::move(options)));
+  const VerifiedRange range =
+      VerifyReadReply(reply.header, reply.payload, chunk_id, request.offset(), request.length());
+  const auto& lengths = reply.header.block_lengths();
+  const auto& crc32cs = reply.header.block_crc32cs();
+  if (range.data.empty() || range.data.size() != reply.payload.size()) {
+    co_return absl::UnavailableError("block was damaged in transit: address=" + address);
+  }
+  co_return BlockRange{.data = range.data,
+                       .block_lengths = {lengths.begin(), lengths.end()},
+                       .block_crc32cs = {crc32cs.begin(), crc32cs.end()}};
+}
+
+}  // namespace
+
+Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
+                                                   const RequestContext& context,
+                                                   const proto::ChunkGrant& grant,
+                                                   const std::string& cache_token, uint64_t offset,
+                                                   uint64_t length) {
+  // Two servers with replicas that fetched from each other would wait for each other's load.
+  for (const proto::ReplicaLocation& replica : grant.replicas()) {
+    const absl::StatusOr<ServedDisk*> disk = server.FindDisk(replica.disk_id());
+    if (!disk.ok()) continue;
+    CO_RETURN_IF_ERROR((*disk)->monitor.CheckResponsive());
+    CO_ASSIGN_OR_RETURN(const auto file, co_await OpenGrantedReplica(**disk, grant));
+    co_return co_await (*disk)->store.ReadRange(file, offset, length,
+                                                IoContext(context.team_id, context.deadline));
+  }
+  proto::ReadChunkRequest request;
+  request.set_read_token(cache_token);
+  request.set_offset(offset);
+  request.set_length(length);
+  request.set_is_continuation(true);
+  absl::StatusOr<BlockRange> range = absl::InvalidArgumentError("the token names no replica");
+  for (int attempt = 0; attempt < grant.replicas_size() && !range.ok(); ++attempt) {
+    const proto::ReplicaLocation& replica =
+        grant.replicas(static_cast<int>(offset / kRunBytes + attempt) % grant.replicas_size());
+    request.set_disk_id(replica.disk_id());
+    range = co_await FetchRange(
+        server, replica.address(), grant.chunk_id(), request,
+        {.deadline = std::min(context.deadline, server.runtime.GetTime() + kFetchTimeout),
+         .lane = kFetchLane,
+         .team_id = context.team_id,
+         .silence_timeout = kDefaultSilenceTimeout});
+  }
+  co_return range;
+}
+
+}  // namespace rackfs

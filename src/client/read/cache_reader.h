@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+
+#include "client/masters/master_client.h"
+#include "protocol/block_checksums.h"
+#include "protocol/cache_methods.h"
+#include "rackfs/types.h"
+
+namespace rackfs {
+
+// Reads popular files from the chunkservers that cache them. A file is popular from a redirect by
+// one of its replicas until its reads stop hitting the caches. Every failure makes the caller read
+// the replicas instead. See journal/popular-files.md.
+//
+// Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
+class CacheReader {
+ public:
+  struct Read {
+    FileId file_id = 0;
+    std::shared_ptr<const proto::LocatedExtent> extent;
+    FileRange chunk_range;
+    TimePoint deadline;
+  };
+
+  CacheReader(Runtime& runtime, RpcClient& rpc, MasterClient& masters)
+      : runtime_(runtime), rpc_(rpc), masters_(masters) {}
+
+  // False for a while after the masters have named no cache servers, or those have all failed.
+  bool AcceptsRedirects() const { return runtime_.GetTime() >= disabled_until_; }
+
+  void MarkPopular(FileId file_id);
+  bool IsPopular(FileId file_id) const;
+
+  // Returns a nonempty verified prefix of the range.
+  Task<absl::StatusOr<VerifiedRange>> ReadPrefix(Read read);
+
+ private:
+  // The cache servers and the token for one extent.
+  struct Route {
+    explicit Route(Runtime& runtime) : lookup_mutex(runtime, 1) {}
+
+    Semaphore lookup_mutex;
+    std::optional<absl::StatusOr<proto::LocateCacheServersResponse>> response;
+    TimePoint expiry;
+  };
+
+  // The result has a response. `read` must outlive the task.
+  Task<std::shared_ptr<const Route>> ResolveRoute(const Read& read);
+  // `read` must outlive the task.
+  Task<absl::StatusOr<VerifiedRange>> ReadFromServer(const Read& read, Address address,
+                                                     proto::ReadCacheRequest request);
+  void RemoveExpiredEntries();
+
+  Runtime& runtime_;
+  RpcClient& rpc_;
+  MasterClient& masters_;
+  TimePoint disabled_until_ = TimePoint::min();
+  TimePoint next_expiry_check_time_ = TimePoint::min();
+  // The values are expiries.
+  std::map<FileId, TimePoint> popular_files_;
+  std::map<Address, TimePoint> avoided_servers_;
+  // By the chunk id, chunk offset and length of the extent.
+  std::map<std::tuple<ChunkId, uint64_t, uint64_t>, std::shared_ptr<Route>> routes_;
+};
+
+}  // namespace rackfs
