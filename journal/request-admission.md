@@ -49,3 +49,6 @@ or an excess of 3 s with a request older than 1 s. That left between 0 and 80 of
 Suspending refusals for 2 s after a server had failed to answer removed most of them, but raised the p99 at 800 MB/s from 1.8 to 3.7 s, and was dropped.
 
 Counting twice the fair number of each other team's requests refused 32% of the lightest team's requests beside 52% of the busiest's, so it is now the fair number.
+
+The onset of a flood looks like a burst. The backlog limit then kept the client below that depth, so it stayed exempt and uncounted, and in `bench overload write` the other team
+got 20% instead of half. A refusal by the backlog limit now ends a burst.

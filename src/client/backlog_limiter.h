@@ -64,6 +64,7 @@ class BacklogLimiter {
   }
 
   void DisableRefusals() { may_refuse_ = false; }
+  bool IsRefusing(TimePoint now) const { return now < refusal_end_time_; }
 
  private:
   // The state at the latest arrival below the limit.
@@ -75,7 +76,6 @@ class BacklogLimiter {
   };
 
   bool AdmitOperation();
-  bool IsRefusing(TimePoint now) const { return now < refusal_end_time_; }
   double ComputeLimit(TimePoint now) const;
   // True if a backlog above `limit` can have another cause than overload.
   bool IsExcessAllowed(TimePoint now, double limit) const;

@@ -19,14 +19,15 @@ void BurstDetector::RecordStart(TimePoint now, uint64_t pending_count) {
   if (now >= window_end_time_) {
     window_end_time_ = now + kWindow;
     window_count_ = 0;
-    min_burst_count_ = kMinBurstCount + kRateFactor * GetStartsPerSecond(now) * ToSeconds(kWindow);
+    min_burst_count_ =
+        kMinBurstCount + kRateFactor * recent_starts_.GetValue(now) * ToSeconds(kWindow);
   }
   recent_starts_.AddAmount(now, 1);
   if (static_cast<double>(++window_count_) >= min_burst_count_) {
     burst_pending_count_ = std::max(IsInBurst(now) ? burst_pending_count_ : 0, pending_count);
     burst_end_time_ = now + kBurstLifetime;
   } else if (pending_count > burst_pending_count_) {
-    burst_end_time_ = TimePoint::min();
+    EndBurst();
   } else if (IsInBurst(now) && 2 * pending_count >= burst_pending_count_) {
     burst_end_time_ = now + kBurstLifetime;
   }

@@ -18,7 +18,7 @@ class BurstDetector {
   // True from a burst until more operations are pending than it had, or for long only a few.
   bool IsInBurst(TimePoint now) const { return now < burst_end_time_; }
 
-  double GetStartsPerSecond(TimePoint now) const { return recent_starts_.GetValue(now); }
+  void EndBurst() { burst_end_time_ = TimePoint::min(); }
 
  private:
   DecayingSum recent_starts_;

@@ -77,9 +77,9 @@ struct ClientContext {
   BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::GetSmallWriteOptions()};
-  RequestAdmitter read_admitter{runtime, rpc, RequestAdmitter::Kind::kRead,
+  RequestAdmitter read_admitter{runtime, rpc, read_limiter, RequestAdmitter::Kind::kRead,
                                 config.fails_fast_on_overload};
-  RequestAdmitter write_admitter{runtime, rpc, RequestAdmitter::Kind::kWrite,
+  RequestAdmitter write_admitter{runtime, rpc, write_limiter, RequestAdmitter::Kind::kWrite,
                                  config.fails_fast_on_overload};
   RateLimiter bandwidth_limiter{
       runtime, {.bytes_per_second = config.max_bytes_per_second, .records_wait_time = false}};

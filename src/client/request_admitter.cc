@@ -18,7 +18,7 @@ constexpr Duration kLatencyLifetime = 1s;
 // A round trip would delay such a request noticeably, so it needs evidence of a queue.
 constexpr uint64_t kMaxSmallBytes = 2 * kBlockBytes;
 // Above this rate BacklogLimiter reacts within a tenth of a second, and costs no requests.
-constexpr double kMaxStartsPerSecond = 1000;
+constexpr double kMaxAnnouncementsPerSecond = 1000;
 
 constexpr Duration kMaxStartDelay = 400ms;
 constexpr Duration kCallTimeout = 5s;
@@ -95,6 +95,8 @@ RequestAdmitter::Ticket RequestAdmitter::StartOperation() {
   if (!may_refuse_) return nullptr;
   const auto position = start_times_.insert(start_times_.end(), runtime_.GetTime());
   burst_detector_.RecordStart(*position, start_times_.size());
+  // The limiter keeps a flood below the depth of its onset, where it would pass for a closed loop.
+  if (limiter_.IsRefusing(*position)) burst_detector_.EndBurst();
   return {this, [this, position](void* /*unused*/) {
             completion_time_ = runtime_.GetTime();
             latency_ = completion_time_ - *position;
@@ -105,7 +107,7 @@ RequestAdmitter::Ticket RequestAdmitter::StartOperation() {
 bool RequestAdmitter::NeedsAdmission(uint64_t byte_count) const {
   const TimePoint now = runtime_.GetTime();
   if (!may_refuse_ || burst_detector_.IsInBurst(now) ||
-      burst_detector_.GetStartsPerSecond(now) > kMaxStartsPerSecond) {
+      recent_announcements_.GetValue(now) > kMaxAnnouncementsPerSecond) {
     return false;
   }
   if (refusal_time_ > now - kLatencyLifetime ||
@@ -120,6 +122,7 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> RequestAdmitter::AdmitRequest(
     google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, TimePoint start_time) {
   // A refusal would be late, and after a failover many such requests arrive together.
   if (runtime_.GetTime() - start_time > kMaxStartDelay) co_return nullptr;
+  recent_announcements_.AddAmount(runtime_.GetTime(), 1);
   const auto admission = std::make_shared<Admission>(*this);
   AttemptSet<absl::Status> answers(runtime_);
   for (int index = 0; index < replicas.size(); ++index) {

@@ -6,6 +6,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "client/backlog_limiter.h"
 #include "client/burst_detector.h"
 #include "proto/common.pb.h"
 #include "rpc/rpc_client.h"
@@ -25,8 +26,10 @@ class RequestAdmitter {
 
   enum class Kind : uint8_t { kRead, kWrite };
 
-  RequestAdmitter(Runtime& runtime, RpcClient& rpc, Kind kind, bool may_refuse)
-      : runtime_(runtime), rpc_(rpc), kind_(kind), may_refuse_(may_refuse) {}
+  // `limiter` is that of the same operations, and must outlive the admitter.
+  RequestAdmitter(Runtime& runtime, RpcClient& rpc, const BacklogLimiter& limiter, Kind kind,
+                  bool may_refuse)
+      : runtime_(runtime), rpc_(rpc), limiter_(limiter), kind_(kind), may_refuse_(may_refuse) {}
 
   // Counts an operation of the application as pending. Call it before any queue of the client.
   Ticket StartOperation();
@@ -47,9 +50,11 @@ class RequestAdmitter {
 
   Runtime& runtime_;
   RpcClient& rpc_;
+  const BacklogLimiter& limiter_;
   const Kind kind_;
   bool may_refuse_;
   BurstDetector burst_detector_;
+  DecayingSum recent_announcements_;
   // Of the pending operations, oldest first.
   std::list<TimePoint> start_times_;
   // Of the operation that ended last.
