@@ -34,3 +34,17 @@ the crowd's own rate: without it, the fetch of a segment waits on the replica's 
 
 On 15 servers at a fifth of the speed, with 1 MiB chunks, a rack repair ended 0.4 s before its bound of about 7 s without readers. Beside 64 readers it ended 0.2 s after it, and 6.2 s
 without the cache; beside 200, 0.8 and 15 s. At a fortieth of the speed, where one segment takes a third of a second, the cache did not help the repair at all.
+
+## A crowd far beyond the cluster
+
+160 readers on those 15 slow servers made the first design collapse. Every segment spread to every server, the fetches saturated the replicas and timed out,
+and readers took that for failed cache servers and went back to the replicas.
+
+| Change | Crowd, in links | Longest wait | Reader of another file, in links |
+|---|---|---|---|
+| None | 4.1 | 12.3 s | 0.23 |
+| A server that is busy with other segments makes fewer copies; a timeout is an overload | 8.2 | 6.8 s | 0.11 |
+| Fetches may take half of a replica's link | 8.7 | 6.1 s | 0.27 |
+| Other traffic is left twice its rate, not 1.5 times | 8.6 | 6.3 s | 0.37 |
+
+With these and wider reads, 64 readers get 3,640 MB/s, and 500 get 2,965 with a longest wait of 3.3 s.

@@ -118,19 +118,19 @@ TEST_F(PopularFileTest, DeepCheckFindsDamageUnderTheCache) {
   EXPECT_EQ(check.problems.size(), 1);
 }
 
-TEST_F(PopularFileTest, OtherFileKeepsAThirdOfItsRate) {
-  StartCluster(30);
+TEST_F(PopularFileTest, ReaderOfAnotherFileGetsFiveTimesTheRateOfEachReaderInTheCrowd) {
+  constexpr size_t kReaderCount = 160;
+  StartCluster(16);
   ASSERT_OK(WriteFile("/data/other"));
-  const auto measure_read_seconds = [&] {
+  double other_link_count = 0;
+  const double crowd_link_count = MeasureCrowd(kReaderCount, [&] {
+    GetWorld().RunFor(2s);
     const TimePoint start_time = GetWorld().GetTime();
     EXPECT_OK(client_.RunTask(client_.core->ReadFile("/data/other")));
-    return ToSeconds(GetWorld().GetTime() - start_time);
-  };
-  const double idle_seconds = measure_read_seconds();
-  MeasureCrowd(80, [&] {
-    GetWorld().RunFor(1s);
-    EXPECT_LT(measure_read_seconds(), 3 * idle_seconds);
+    other_link_count =
+        content_.size() / ToSeconds(GetWorld().GetTime() - start_time) / kLinkBandwidth;
   });
+  EXPECT_GT(other_link_count, 5 * crowd_link_count / kReaderCount);
 }
 
 TEST_F(PopularFileTest, CrowdDelaysARackRepairByLessThanASecond) {

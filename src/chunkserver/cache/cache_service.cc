@@ -21,8 +21,11 @@ constexpr double kMaxSegmentFraction = 0.5;
 // Cached reads get the payload rate of the link, less repair's share and a multiple of other
 // client traffic, which can thus grow. They always get the minimum.
 constexpr double kPayloadFraction = 0.94;
-constexpr double kOtherTrafficFactor = 1.5;
+constexpr double kOtherTrafficFactor = 2;
 constexpr double kMinCacheFraction = 0.25;
+
+// The part of the rate of clients that cache servers may fetch from a server with a replica.
+constexpr double kMaxFetchFraction = 0.5;
 
 constexpr uint64_t kPoolBytes = 32 * kMiB;
 constexpr Duration kMaxQueueDelay = 3s;
@@ -39,6 +42,7 @@ CacheService::CacheService(ServerContext& server, RpcServer& rpc_server)
       bandwidth_(server.options.bandwidth.host_bandwidth),
       cache_rate_(static_cast<double>(bandwidth_)),
       pacer_(server.runtime, {.records_wait_time = false}),
+      fetch_pacer_(server.runtime, {}),
       sample_time_(server.runtime.GetTime()) {
   if (server.options.settings.cache_bytes == 0) return;
   rpc_server.RegisterHandler(kReadCacheMethod, std::bind_front(&CacheService::ReadCache, this),
@@ -46,13 +50,13 @@ CacheService::CacheService(ServerContext& server, RpcServer& rpc_server)
 }
 
 Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read read,
-                                                                uint64_t connection_id,
+                                                                const RequestContext& context,
                                                                 bool accepts_redirect) {
   const TimePoint now = server_.runtime.GetTime();
   const ChunkserverSettings& settings = server_.options.settings;
   const bool is_forced = settings.treats_all_reads_as_popular;
   if (settings.cache_bytes == 0 ||
-      !(is_forced || demand_.RecordRead(now, read.chunk_id, read.offset, connection_id))) {
+      !(is_forced || demand_.RecordRead(now, read.chunk_id, read.offset, context.connection_id))) {
     co_return co_await read.load_range(read.offset, read.length);
   }
   const double max_served_bytes = kMaxReplicaFraction * static_cast<double>(bandwidth_);
@@ -61,6 +65,10 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   }
   replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
+  if (context.principal.is_server) {
+    CO_RETURN_IF_ERROR(
+        (co_await fetch_pacer_.Acquire(result.range.data.size(), context.deadline)).status());
+  }
   co_return std::move(result.range);
 }
 
@@ -80,6 +88,9 @@ void CacheService::UpdateLimits(uint64_t bandwidth, bool is_repair_active) {
                                  : kPayloadFraction * link_rate;
   cache_rate_ =
       std::max(client_rate - kOtherTrafficFactor * other_rate, kMinCacheFraction * link_rate);
+  fetch_pacer_.SetLimit(
+      {.bytes_per_second = static_cast<uint64_t>(kMaxFetchFraction * client_rate) + 1,
+       .records_wait_time = false});
   pacer_.SetLimit(
       {.bytes_per_second = static_cast<uint64_t>(cache_rate_) + 1, .records_wait_time = false});
 }
@@ -91,11 +102,17 @@ std::optional<AdmissionPool> CacheService::SelectPool(const proto::ReadCacheRequ
   if (!grant.ok()) return std::nullopt;
   const TimePoint now = server_.runtime.GetTime();
   DecayingSum& served_bytes = demand_.GetServedBytes(now, grant->chunk_id(), request.offset());
+  // If this server is busy with other segments, so are the others, and another copy would only
+  // load the replicas.
+  const double segment_bytes = served_bytes.GetValue(now);
+  const double other_bytes = std::max(0.0, admitted_bytes_.GetValue(now) - segment_bytes);
   if (request.accepts_redirect() &&
-      served_bytes.GetValue(now) >= kMaxSegmentFraction * cache_rate_) {
+      segment_bytes >= kMaxSegmentFraction * cache_rate_ + other_bytes) {
     return std::nullopt;
   }
-  served_bytes.AddAmount(now, static_cast<double>(std::min(request.length(), kCacheSegmentBytes)));
+  const auto length = static_cast<double>(std::min(request.length(), kCacheSegmentBytes));
+  served_bytes.AddAmount(now, length);
+  admitted_bytes_.AddAmount(now, length);
   return AdmissionPool{.limits = {.max_bytes = kPoolBytes,
                                   .max_running_count = kPoolBytes / kBlockBytes,
                                   .max_queue_delay = kMaxQueueDelay}};

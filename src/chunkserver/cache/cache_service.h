@@ -22,8 +22,10 @@ class CacheService {
  public:
   CacheService(ServerContext& server, RpcServer& rpc_server);
 
-  // Returns the result of `read.load_range`, or the cached bytes, or a redirect error.
-  Task<absl::StatusOr<BlockRange>> ReadReplicaRange(BlockCache::Read read, uint64_t connection_id,
+  // Returns the result of `read.load_range`, or the cached bytes, or a redirect error. `context`
+  // must outlive the task.
+  Task<absl::StatusOr<BlockRange>> ReadReplicaRange(BlockCache::Read read,
+                                                    const RequestContext& context,
                                                     bool accepts_redirect);
 
   // Call periodically, with the lower of this server's shares of its link and of the rack's uplink.
@@ -41,10 +43,14 @@ class CacheService {
   DemandTracker demand_;
   // The popular bytes that this server has sent as the holder of a replica.
   DecayingSum replica_served_bytes_;
+  // The requests of ReadCache that were not redirected.
+  DecayingSum admitted_bytes_;
   uint64_t bandwidth_;
   // Paces ReadCache, so that it takes only what other traffic leaves.
   double cache_rate_;
   RateLimiter pacer_;
+  // Paces the popular bytes that cache servers fetch from here.
+  RateLimiter fetch_pacer_;
   // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
   uint64_t cache_served_bytes_ = 0;
   uint64_t sampled_other_bytes_ = 0;

@@ -69,6 +69,10 @@ Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
          .team_id = context.team_id,
          .silence_timeout = kDefaultSilenceTimeout});
   }
+  // The reader must not take slow replicas for a fault of this server.
+  if (absl::IsDeadlineExceeded(range.status())) {
+    co_return MakeOverloadedError("the replicas answer too slowly", /*retry_delay=*/0s);
+  }
   co_return range;
 }
 

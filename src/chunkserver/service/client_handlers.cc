@@ -107,7 +107,7 @@ Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
   };
   co_return co_await cache_service.ReadReplicaRange(
       {chunk_id, request.offset(), request.length(), context.deadline, std::cref(load_range)},
-      context.connection_id, request.accepts_redirect());
+      context, request.accepts_redirect());
 }
 
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(

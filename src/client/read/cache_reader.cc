@@ -72,7 +72,8 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
     const bool tries_next_copy = IsRedirect(range.status()) || IsServerFailure(range.status());
     if (!tries_next_copy || runtime_.GetTime() - start_time >= kCallTimeout) break;
   }
-  if (IsServerFailure(range.status())) disabled_until_ = runtime_.GetTime() + kAvoidanceTime;
+  if (IsServerFailure(range.status()) && !absl::IsDeadlineExceeded(range.status()))
+    disabled_until_ = runtime_.GetTime() + kAvoidanceTime;
   co_return range;
 }
 

@@ -14,8 +14,8 @@
 namespace rackfs {
 
 // Reads popular files from the chunkservers that cache them. A file is popular from a redirect by
-// one of its replicas until its reads stop hitting the caches. Every failure makes the caller read
-// the replicas instead. See journal/popular-files.md.
+// one of its replicas until its reads stop hitting the caches. After a failure other than an
+// overload, the caller reads the replicas instead. See journal/popular-files.md.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class CacheReader {

@@ -136,7 +136,9 @@ Task<absl::StatusOr<HedgedReadResult>> ReadWithHedges(ClientContext& context, Re
       {read.file_id, read.extent, read.chunk_range, read.deadline});
   if (range.ok()) co_return HedgedReadResult{*std::move(range), order.front()};
   // The replicas could not take the load of the cache servers.
-  if (IsOverloaded(range.status())) co_return range.status();
+  if (IsOverloaded(range.status()) || absl::IsDeadlineExceeded(range.status())) {
+    co_return MakeOverloadedError(std::string(range.status().message()), /*retry_delay=*/0s);
+  }
   read.accepts_redirect = false;
   HedgedRead hedged_read(context, std::move(read), std::move(order));
   co_return co_await hedged_read.RunAttempts(is_cancelled);
