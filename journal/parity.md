@@ -41,6 +41,19 @@ The alternatives were rejected by calculation, and not built.
 - **A nearly full cluster removes stripes instead of replacing them.** A replacement takes space and 20 minutes before it frees any. Removing whenever the vacant
   bytes exceed the free space was rejected: a large purge in a cluster that is 80% full would strip most data of its parity for days.
 
+## Cost to the main job
+
+`bench/main_job/run.py --file-mib 512 --step-seconds 20` at 41e5dbb7 on the idle benchmark machine, alternating, three seeds. With parity, the load was 95% of that without, and
+`parity.interval` was 10 s, so the stored files were a backlog throughout.
+
+| | Offered MB/s, fault-free and degraded | p99 fault-free, ms | p99 degraded, ms | Repair, s | Its bound, s |
+|---|---|---|---|---|---|
+| Off | 750, 540 | 614–654 | 859–867 | 113–118 | 120–121 |
+| On | 712, 513 | 527–592 | 792–818 | 111–118 | 119–122 |
+
+The cap held in every run. One run with parity had 7 refusals in 15,009 requests, and two without had 2 and 3. One job ran, and committed nothing in the 170 s of a run: at 28 MB/s
+a wide stripe takes over ten minutes. Background writes were 1 to 2 MB/s higher without faults, which fits that rate. Whether parity keeps up on this hardware is not measured.
+
 ## Keeping up with writes
 
 Simulated: 15 servers with links of 12.5 MB/s, and chunks of 1 MiB written at a tenth of the write limit. A stripe then takes about a minute, in which 360 chunks arrive.
@@ -79,5 +92,8 @@ Each rule was disabled in turn, and these tests failed:
 
 One run on a busy machine, with ten servers at 500 MB/s in memory: 1.5 GiB in chunks of 128 and 256 MiB were encoded, read with three servers destroyed, and rebuilt. The peak
 resident memory of a chunkserver was 32 MB after the upload, 68 MB after encoding and 82 MB after the rebuild.
+
+With 200 chunkservers in 20 racks and 400 chunks of 1 MiB, parity took 7% and `status` promised eight servers. After the destruction of two racks and of two servers that held the
+third copies of three chunks, every read succeeded, and full redundancy returned.
 
 A first demo deleted the three replica files of a chunk and read it back without decoding anything, because the servers still had the files open. Tests now truncate or overwrite them.

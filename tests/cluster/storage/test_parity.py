@@ -11,8 +11,7 @@ from pathlib import Path
 from local_cluster import MIB, generate_bytes, wait_until
 from monitoring import get_metrics
 
-SETTINGS = {"parity.enable": "true", "liveness.dead_timeout": "5s",
-            "liveness.mass_silence_fraction": "50%"}
+SETTINGS = {"liveness.dead_timeout": "5s", "liveness.mass_silence_fraction": "50%"}
 
 
 def write_encoded_files(cluster, file_count, file_bytes, chunk_size="1MiB"):
