@@ -64,3 +64,13 @@ def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent_and_stripe(
     small, large = (create_scenarios(shape).run_one_master()["resident_bytes"] for shape in shapes)
     added_chunk_count = shapes[1].get_chunk_count() - shapes[0].get_chunk_count()
     assert (large - small) / added_chunk_count - extent_bytes - stripe_member_bytes <= 64
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("s3_attributes, max_bytes", [(0, 160), (1, 230)])
+def test_memory_of_a_small_file_is_bounded(create_scenarios, s3_attributes, max_bytes):
+    shapes = [Shape(racks=20, servers_per_rack=10, teams=teams, files_per_team=64_000,
+                    chunks_per_file=1, files_per_chunk=64, s3_attributes=s3_attributes)
+              for teams in (30, 130)]
+    small, large = (create_scenarios(shape).run_one_master()["resident_bytes"] for shape in shapes)
+    assert (large - small) / (100 * 64_000) <= max_bytes

@@ -106,15 +106,15 @@ absl::Status LoadChunks(const Record& record, size_t disk_count, ChunkTable& chu
 }
 
 bool AreMembersValid(const Stripe& stripe, const ChunkTable& chunks, const StripeTable& stripes) {
-  absl::btree_set<ChunkId> chunk_ids;
+  for (const ChunkId chunk_id : stripe.chunk_ids) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
+  std::vector<ChunkId> sorted_ids = stripe.chunk_ids;
+  std::ranges::sort(sorted_ids);
+  if (std::ranges::adjacent_find(sorted_ids) != sorted_ids.end()) return false;
   for (const ChunkId chunk_id : stripe.chunk_ids) {
     const Stripe* other_stripe = stripe.IsPending()
                                      ? stripes.FindPendingStripe(chunk_id)
                                      : stripes.FindCommittedStripe(chunk_id, stripe.storage_class);
-    if (chunks.FindChunk(chunk_id) == nullptr || other_stripe != nullptr ||
-        !chunk_ids.insert(chunk_id).second) {
-      return false;
-    }
+    if (chunks.FindChunk(chunk_id) == nullptr || other_stripe != nullptr) return false;
   }
   uint32_t max_length = 0;
   for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {

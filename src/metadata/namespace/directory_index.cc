@@ -1,13 +1,16 @@
 #include "metadata/namespace/directory_index.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include <absl/hash/hash.h>
+
+#include "common/parallel_ranges.h"
 
 namespace rackfs::metadata {
 namespace {
 
-constexpr size_t kShardCount = 1024;
+constexpr size_t kShardCount = 4096;
 
 // A sort key without the concatenation.
 struct SortKey {
@@ -31,6 +34,35 @@ struct SortKey {
   std::string_view text;
   bool has_slash = false;
 };
+
+// Calls `build_shard(index, entries)` for each shard, with the entries in slot order. For each
+// linked inode, `make_entry(slot)` returns its shard and its entry. Both run on several threads.
+template <typename Entry>
+void BuildShards(const Inodes& inodes, size_t shard_count, auto make_entry, auto build_shard) {
+  auto ranges =
+      MapParallelRanges(inodes.GetSize(), kMinParallelElementCount, [&](size_t begin, size_t end) {
+        std::vector<std::vector<Entry>> shards(shard_count);
+        for (InodeSlot slot = std::max<InodeSlot>(begin, kRootSlot + 1); slot < end; ++slot) {
+          if (inodes[slot].state != InodeState::kLinked) continue;
+          const auto [shard_index, entry] = make_entry(slot);
+          shards[shard_index].push_back(entry);
+        }
+        return shards;
+      });
+  // Shards differ in size, so each thread takes the next one.
+  std::atomic<size_t> next_index = 0;
+  RunParallelRanges(ranges.size(), 1, [&](size_t /*begin*/, size_t /*end*/) {
+    std::vector<Entry> entries;
+    for (size_t index = next_index++; index < shard_count; index = next_index++) {
+      entries.clear();
+      for (auto& shards : ranges) {
+        const std::vector<Entry> part = std::move(shards[index]);
+        entries.insert(entries.end(), part.begin(), part.end());
+      }
+      build_shard(index, entries);
+    }
+  });
+}
 
 }  // namespace
 
@@ -67,7 +99,7 @@ bool DirectoryIndex::Order::operator()(const OrderKey& key, const OrderEntry& en
 DirectoryIndex::DirectoryIndex(const Inodes& inodes)
     : inodes_(inodes),
       shards_(kShardCount, HashShard(0, Hasher(), Equality{&inodes})),
-      ordered_entries_(Order{&inodes}) {}
+      order_shards_(kDirectoryShardCount, OrderShard(Order{&inodes})) {}
 
 std::optional<InodeSlot> DirectoryIndex::FindChild(InodeSlot parent, std::string_view name) const {
   const auto [shard_index, key] = MakeHashKey(parent, name);
@@ -92,51 +124,79 @@ std::optional<InodeSlot> DirectoryIndex::FindProbableChild(InodeSlot parent,
 
 void DirectoryIndex::VisitChildren(InodeSlot parent, std::string_view first_key,
                                    absl::FunctionRef<bool(InodeSlot)> visitor) const {
-  auto entry = ordered_entries_.lower_bound(OrderKey{parent, first_key});
-  while (entry != ordered_entries_.end() && entry->parent == parent && visitor(entry->slot)) {
+  const OrderShard& entries = order_shards_[GetDirectoryShard(parent)];
+  auto entry = entries.lower_bound(OrderKey{parent, first_key});
+  while (entry != entries.end() && entry->parent == parent && visitor(entry->slot)) {
     ++entry;
   }
 }
 
 void DirectoryIndex::AddEntry(InodeSlot slot) {
-  AddHashEntry(slot);
-  ordered_entries_.insert({inodes_[slot].parent, slot});
+  const Inode& inode = inodes_[slot];
+  const auto [shard_index, key] = MakeHashKey(inode.parent, inode.GetName());
+  shards_[shard_index].insert(HashEntry{key.hash, slot});
+  order_shards_[GetDirectoryShard(inode.parent)].insert({inode.parent, slot});
 }
 
 void DirectoryIndex::RemoveEntry(InodeSlot slot) {
   const Inode& inode = inodes_[slot];
   const auto [shard_index, key] = MakeHashKey(inode.parent, inode.GetName());
   shards_[shard_index].erase(key);
-  ordered_entries_.erase(OrderEntry{inode.parent, slot});
+  order_shards_[GetDirectoryShard(inode.parent)].erase(OrderEntry{inode.parent, slot});
 }
 
-bool DirectoryIndex::Rebuild() {
-  std::vector<OrderEntry> entries;
-  for (InodeSlot slot = kRootSlot + 1; slot < inodes_.GetSize(); ++slot) {
-    if (inodes_[slot].state != InodeState::kLinked) continue;
-    if (!AddHashEntry(slot)) return false;
-    entries.push_back({inodes_[slot].parent, slot});
-  }
-  // Sorting one directory at a time keeps its inodes in the cache.
-  std::ranges::sort(entries, {}, &OrderEntry::parent);
-  for (auto first = entries.begin(); first != entries.end();) {
-    const auto last =
-        std::ranges::upper_bound(first, entries.end(), first->parent, {}, &OrderEntry::parent);
-    std::sort(first, last, Order{&inodes_});
-    for (; first != last; ++first) ordered_entries_.insert(ordered_entries_.end(), *first);
-  }
+bool DirectoryIndex::Rebuild(absl::FunctionRef<void(const Inode&)> visitor) {
+  if (!RebuildHashShards()) return false;
+  RebuildOrderShards(visitor);
   return true;
+}
+
+bool DirectoryIndex::RebuildHashShards() {
+  std::atomic<bool> is_unique = true;
+  const auto make_entry = [&](InodeSlot slot) {
+    const auto [shard_index, key] = MakeHashKey(inodes_[slot].parent, inodes_[slot].GetName());
+    return std::pair(shard_index, HashEntry{key.hash, slot});
+  };
+  const auto build_shard = [&](size_t index, const std::vector<HashEntry>& entries) {
+    shards_[index].reserve(entries.size());
+    shards_[index].insert(entries.begin(), entries.end());
+    if (shards_[index].size() != entries.size()) is_unique = false;
+  };
+  BuildShards<HashEntry>(inodes_, kShardCount, make_entry, build_shard);
+  return is_unique;
+}
+
+void DirectoryIndex::RebuildOrderShards(absl::FunctionRef<void(const Inode&)> visitor) {
+  const auto make_entry = [&](InodeSlot slot) {
+    const InodeSlot parent = inodes_[slot].parent;
+    return std::pair(GetDirectoryShard(parent), OrderEntry{parent, slot});
+  };
+  const auto build_shard = [&](size_t index, std::vector<OrderEntry>& entries) {
+    // Sorting one directory at a time keeps its inodes in the cache.
+    std::ranges::sort(entries, {},
+                      [](OrderEntry entry) { return uint64_t{entry.parent} << 32 | entry.slot; });
+    OrderShard& shard = order_shards_[index];
+    for (auto first = entries.begin(); first != entries.end();) {
+      const auto last =
+          std::ranges::upper_bound(first, entries.end(), first->parent, {}, &OrderEntry::parent);
+      if (!std::is_sorted(first, last, Order{&inodes_})) std::sort(first, last, Order{&inodes_});
+      for (; first != last; ++first) {
+        shard.insert(shard.end(), *first);
+        visitor(inodes_[first->slot]);
+      }
+    }
+  };
+  BuildShards<OrderEntry>(inodes_, kDirectoryShardCount, make_entry, build_shard);
 }
 
 std::pair<size_t, DirectoryIndex::HashKey> DirectoryIndex::MakeHashKey(InodeSlot parent,
                                                                        std::string_view name) {
   const uint64_t hash = absl::HashOf(parent, name);
-  return {(hash >> 32) % kShardCount, {static_cast<uint32_t>(hash), parent, name}};
-}
-
-bool DirectoryIndex::AddHashEntry(InodeSlot slot) {
-  const auto [shard_index, key] = MakeHashKey(inodes_[slot].parent, inodes_[slot].GetName());
-  return shards_[shard_index].insert(HashEntry{key.hash, slot}).second;
+  // x (4 - x) / 3 makes the last shard twice as large as the first. The shards then double their
+  // capacity at different times, so the memory of an entry is the same at any number of entries.
+  const uint64_t x = hash >> 48;
+  const uint64_t position = x * ((4 << 16) - x) / 3;
+  return {position * kShardCount >> 32, {static_cast<uint32_t>(hash), parent, name}};
 }
 
 }  // namespace rackfs::metadata

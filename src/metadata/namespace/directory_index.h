@@ -43,8 +43,10 @@ class DirectoryIndex {
   void AddEntry(InodeSlot slot);
   void RemoveEntry(InodeSlot slot);
 
-  // Indexes every linked inode. Returns false if two have the same parent and name.
-  bool Rebuild();
+  // Indexes every linked inode, on all cores if there are many, and passes it to `visitor`. One
+  // thread visits all entries of a directory shard. Returns false if two have the same parent and
+  // name.
+  bool Rebuild(absl::FunctionRef<void(const Inode&)> visitor);
 
  private:
   struct HashEntry {
@@ -91,14 +93,18 @@ class DirectoryIndex {
     const Inodes* inodes;
   };
 
+  using OrderShard = absl::btree_set<OrderEntry, Order>;
+
   // Returns the index of the shard and the key within it.
   static std::pair<size_t, HashKey> MakeHashKey(InodeSlot parent, std::string_view name);
-  bool AddHashEntry(InodeSlot slot);
+  bool RebuildHashShards();
+  void RebuildOrderShards(absl::FunctionRef<void(const Inode&)> visitor);
 
   const Inodes& inodes_;
   // Sharded so that no single rehash stalls a command. Never iterated.
   std::vector<HashShard> shards_;
-  absl::btree_set<OrderEntry, Order> ordered_entries_;
+  // Indexed by GetDirectoryShard().
+  std::vector<OrderShard> order_shards_;
 };
 
 }  // namespace rackfs::metadata

@@ -1,9 +1,11 @@
 #include "metadata/namespace/extent_store.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include <absl/container/flat_hash_set.h>
 
+#include "common/parallel_ranges.h"
 #include "metadata/metadata_limits.h"
 
 namespace rackfs::metadata {
@@ -162,32 +164,50 @@ void ExtentStore::ReleaseSegments(int64_t& budget) {
   }
 }
 
-void ExtentStore::LoadSegment(std::span<const Extent> extents) {
-  Segment& segment = segments_.GetMutable(segments_.AddElement());
-  if (!extents.empty()) ChargeOwner(segment.owner, 1, std::ssize(extents));
-  segment.extents = ExtentArray(extents);
-}
-
 bool ExtentStore::LoadReference(ExtentList& list, SegmentSlot slot) {
   if (slot >= segments_.GetSize() || segments_[slot].extents.GetCount() == 0) return false;
-  AppendSegment(list, slot, GetTotalLength(segments_[slot].extents.GetView()));
+  Segment& segment = segments_.GetMutable(slot);
+  std::atomic_ref(segment.reference_count).fetch_add(1, std::memory_order_relaxed);
+  list.segments.AppendReference({list.GetSize() + GetTotalLength(segment.extents.GetView()), slot});
+  list.extent_count += segment.extents.GetCount();
   return list.GetSize() <= kMaxFileBytes;
-}
-
-void ExtentStore::FinishLoading() {
-  for (SegmentSlot slot = 0; slot < segments_.GetSize(); ++slot) {
-    if (segments_[slot].reference_count > 0) continue;
-    (segments_[slot].extents.GetCount() == 0 ? free_slots_ : unreferenced_slots_).insert(slot);
-  }
 }
 
 void ExtentStore::AssignOwner(const ExtentList& list, TeamId owner) {
   for (const SegmentReference& reference : list.segments.GetReferences()) {
-    Segment& segment = segments_.GetMutable(reference.slot);
-    if (segment.owner != kAdministratorTeamId) continue;
-    ChargeOwner(kAdministratorTeamId, -1, -std::ssize(segment.extents.GetView()));
-    ChargeOwner(owner, 1, std::ssize(segment.extents.GetView()));
-    segment.owner = owner;
+    TeamId expected_owner = kAdministratorTeamId;
+    std::atomic_ref(segments_.GetMutable(reference.slot).owner)
+        .compare_exchange_strong(expected_owner, owner, std::memory_order_relaxed);
+  }
+}
+
+void ExtentStore::FinishLoading() {
+  const auto is_unreferenced = [&](SegmentSlot slot) {
+    return segments_[slot].reference_count == 0;
+  };
+  for (const SegmentSlot slot : SelectIndexesInParallel(segments_.GetSize(), is_unreferenced)) {
+    (segments_[slot].extents.GetCount() == 0 ? free_slots_ : unreferenced_slots_).insert(slot);
+  }
+  struct Counts {
+    int64_t segment_count = 0;
+    int64_t extent_count = 0;
+  };
+  const auto count_by_owner = [&](size_t begin, size_t end) {
+    std::vector<Counts> counts;
+    for (size_t slot = begin; slot < end; ++slot) {
+      const Segment& segment = segments_[slot];
+      if (segment.extents.GetCount() == 0) continue;
+      if (segment.owner >= counts.size()) counts.resize(size_t{segment.owner} + 1);
+      ++counts[segment.owner].segment_count;
+      counts[segment.owner].extent_count += std::ssize(segment.extents.GetView());
+    }
+    return counts;
+  };
+  for (const std::vector<Counts>& counts :
+       MapParallelRanges(segments_.GetSize(), kMinParallelElementCount, count_by_owner)) {
+    for (TeamId owner = 0; owner < counts.size(); ++owner) {
+      ChargeOwner(owner, counts[owner].segment_count, counts[owner].extent_count);
+    }
   }
 }
 

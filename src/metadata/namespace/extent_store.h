@@ -111,13 +111,14 @@ class ExtentStore {
   const Segments& GetSegments() const { return segments_; }
   Segments::Capture CaptureSegments() { return segments_.CaptureElements(); }
 
-  // To load a snapshot, add every slot, then rebuild every list, and then call FinishLoading().
-  void LoadSegment(std::span<const Extent> extents);
+  // To load a snapshot, add every slot, rebuild every list, assign the owners, and then call
+  // FinishLoading(). Several threads may call LoadReference() or AssignOwner() at once.
+  void LoadSegments(Segments::Fragment segments) { segments_.AppendFragment(std::move(segments)); }
   // Returns false if `slot` holds no segment or `list` would exceed kMaxFileBytes.
   bool LoadReference(ExtentList& list, SegmentSlot slot);
-  void FinishLoading();
   // Loaded segments belong to the administrator. This passes those of `list` on to `owner`.
   void AssignOwner(const ExtentList& list, TeamId owner);
+  void FinishLoading();
 
  private:
   void AppendExtent(ExtentList& list, const Extent& extent);

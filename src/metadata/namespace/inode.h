@@ -20,6 +20,14 @@ using InodeSlot = uint32_t;
 
 inline constexpr InodeSlot kRootSlot = 0;
 
+// The indexes by directory are sharded, so that several threads can build them.
+inline constexpr size_t kDirectoryShardCount = 256;
+
+inline size_t GetDirectoryShard(InodeSlot directory) {
+  // Fibonacci hashing, because directories of equal size have evenly spaced slots.
+  return uint64_t{directory * 2'654'435'769U} * kDirectoryShardCount >> 32;
+}
+
 // Values are part of the snapshot format.
 enum class InodeState : uint8_t {
   kFree = 0,

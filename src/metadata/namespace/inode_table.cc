@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/parallel_ranges.h"
+
 namespace rackfs::metadata {
 namespace {
 
@@ -111,14 +113,13 @@ void InodeTable::UpdatePathBounds(InodeSlot directory) {
 }
 
 bool InodeTable::RebuildIndexes() {
-  for (InodeSlot slot = 0; slot < inodes_.GetSize(); ++slot) {
-    if (inodes_[slot].state == InodeState::kLinked) {
-      path_bounds_.AddEntry(inodes_[slot]);
-    } else if (!IndexInode(slot)) {
-      return false;
-    }
+  const auto is_unlinked = [&](InodeSlot slot) {
+    return inodes_[slot].state != InodeState::kLinked;
+  };
+  for (const InodeSlot slot : SelectIndexesInParallel(inodes_.GetSize(), is_unlinked)) {
+    if (!IndexInode(slot)) return false;
   }
-  return entries_.Rebuild();
+  return entries_.Rebuild([&](const Inode& entry) { path_bounds_.AddEntry(entry); });
 }
 
 bool InodeTable::IndexInode(InodeSlot slot) {

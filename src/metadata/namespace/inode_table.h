@@ -93,10 +93,10 @@ class InodeTable {
 
   Inodes::Capture CaptureInodes() { return inodes_.CaptureElements(); }
 
-  // Appends the next slot of a snapshot. RebuildIndexes() must follow the last one.
-  void LoadInode(Inode inode) { inodes_.GetMutable(inodes_.AddElement()) = std::move(inode); }
+  // Appends the next slots of a snapshot. RebuildIndexes() must follow the last ones.
+  void LoadInodes(Inodes::Fragment inodes) { inodes_.AppendFragment(std::move(inodes)); }
 
-  // Returns false if two inodes have the same key in an index.
+  // Uses all cores for a large table. Returns false if two inodes have the same key in an index.
   bool RebuildIndexes();
 
  private:

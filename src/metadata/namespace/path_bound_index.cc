@@ -5,14 +5,16 @@
 namespace rackfs::metadata {
 
 PathBounds PathBoundIndex::GetBounds(InodeSlot directory) const {
-  return {GetMaximum(depth_counts_, directory), GetMaximum(length_counts_, directory)};
+  const Shard& shard = shards_[GetDirectoryShard(directory)];
+  return {GetMaximum(shard.depth_counts, directory), GetMaximum(shard.length_counts, directory)};
 }
 
 void PathBoundIndex::ChangeCounts(const Inode& entry, int32_t change) {
   if (entry.parent == kRootSlot) return;
   const PathBounds below = entry.IsDirectory() ? entry.GetDirectory().path_bounds : PathBounds();
-  ChangeCount(depth_counts_, entry.parent, below.max_depth + 1, change);
-  ChangeCount(length_counts_, entry.parent, below.max_path_bytes + entry.GetName().size() + 1,
+  Shard& shard = shards_[GetDirectoryShard(entry.parent)];
+  ChangeCount(shard.depth_counts, entry.parent, below.max_depth + 1, change);
+  ChangeCount(shard.length_counts, entry.parent, below.max_path_bytes + entry.GetName().size() + 1,
               change);
 }
 

@@ -1,9 +1,13 @@
-#include <algorithm>
-#include <cstring>
+#include <deque>
+#include <future>
+#include <optional>
+#include <thread>
 
-#include "common/path.h"
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include "common/status.h"
-#include "metadata/metadata_limits.h"
+#include "metadata/snapshot/record_decoding.h"
 #include "metadata/snapshot/state_snapshot.h"
 #include "metadata/snapshot/state_validation.h"
 #include "proto/cluster_snapshot.pb.h"
@@ -12,26 +16,62 @@
 namespace rackfs::metadata {
 namespace {
 
-bool IsInRange(int64_t value, int64_t limit) { return value >= 0 && value <= limit; }
+using proto::MetadataRecord;
 
-// Checks which fields the state of the inode allows.
-bool HasValidShape(const proto::StoredInode& stored) {
-  if (stored.state() > static_cast<uint32_t>(InodeState::kReleased)) return false;
-  const auto state = static_cast<InodeState>(stored.state());
-  const bool has_content = stored.content_case() != proto::StoredInode::CONTENT_NOT_SET;
-  const bool is_top_level = state == InodeState::kLinked && stored.parent() == kRootSlot;
-  return has_content == (state != InodeState::kFree) &&
-         stored.has_detachment() ==
-             (state == InodeState::kStaged || state == InodeState::kTrashed) &&
-         (state == InodeState::kLinked || stored.parent() == kRootSlot) &&
-         (state != InodeState::kLinked || stored.name().size() <= kMaxNameBytes) &&
-         (state != InodeState::kLinked ||
-          stored.name().find_first_of("/\0", 0, 2) == std::string::npos) &&
-         (state != InodeState::kStaged || stored.has_file()) &&
-         (state != InodeState::kTrashed || ValidatePath(stored.detachment().trash_path()).ok()) &&
-         (is_top_level || stored.directory().team_id() == kAdministratorTeamId);
+// A smaller record does not pay for a thread.
+constexpr size_t kMinParallelRecordBytes = 32 * kKiB;
+
+struct UniformList {
+  bool has_inodes = false;
+  size_t item_count = 0;
+};
+
+// Returns nullopt unless `bytes` is a MetadataRecord that has only segments, or only inodes.
+std::optional<UniformList> FindUniformList(std::string_view bytes) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  const uint32_t tag = input.ReadTag();
+  const int field_number = WireFormatLite::GetTagFieldNumber(tag);
+  UniformList list = {.has_inodes = field_number == MetadataRecord::kInodesFieldNumber};
+  if (WireFormatLite::GetTagWireType(tag) != WireFormatLite::WIRETYPE_LENGTH_DELIMITED ||
+      (!list.has_inodes && field_number != MetadataRecord::kSegmentsFieldNumber)) {
+    return std::nullopt;
+  }
+  for (int length = 0; input.ReadVarintSizeAsInt(&length) && input.Skip(length);) {
+    ++list.item_count;
+    if (input.ExpectAtEnd()) return list;
+    if (input.ReadTag() != tag) break;
+  }
+  return std::nullopt;
 }
 
+absl::StatusOr<const MetadataRecord*> ParseRecord(std::string_view bytes,
+                                                  google::protobuf::Arena& arena) {
+  auto* record = google::protobuf::Arena::CreateMessage<MetadataRecord>(&arena);
+  if (record->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return record;
+  return MakeSnapshotError("a record is malformed");
+}
+
+// A record with one list, which another thread decodes into one of the fragments.
+struct PendingRecord {
+  explicit PendingRecord(size_t first_slot) : segments(first_slot), inodes(first_slot) {}
+
+  absl::Status Decode(const std::string& bytes, Tables& tables) {
+    google::protobuf::Arena arena;
+    ASSIGN_OR_RETURN(const MetadataRecord* record, ParseRecord(bytes, arena));
+    RETURN_IF_ERROR(DecodeSegments(*record, segments));
+    return DecodeInodes(*record, tables, inodes);
+  }
+
+  ExtentStore::Segments::Fragment segments;
+  Inodes::Fragment inodes;
+  // Its destructor waits for the thread.
+  std::future<absl::Status> status;
+};
+
+// Decodes the records with only segments or only inodes on one thread each, and appends their
+// results in order. All other metadata records wait for those.
 class Loader : public SnapshotLoader {
  public:
   explicit Loader(std::function<void(std::unique_ptr<Tables>&)> install)
@@ -42,28 +82,21 @@ class Loader : public SnapshotLoader {
     if (header_ && bytes.starts_with(static_cast<char>(RecordKind::kCluster))) {
       return tables_->cluster.LoadSnapshotRecord(bytes.substr(1));
     }
-    google::protobuf::Arena arena;
-    auto& record = *google::protobuf::Arena::CreateMessage<proto::MetadataRecord>(&arena);
-    if (!bytes.starts_with(static_cast<char>(RecordKind::kMetadata)) ||
-        !record.ParseFromArray(bytes.data() + 1, static_cast<int>(bytes.size() - 1))) {
+    if (!bytes.starts_with(static_cast<char>(RecordKind::kMetadata))) {
       return MakeSnapshotError("a record is malformed");
     }
-    if (record.has_header() == header_.has_value()) {
-      return MakeSnapshotError("exactly the first record must be the header");
+    bytes.remove_prefix(1);
+    if (header_ && bytes.size() >= kMinParallelRecordBytes) {
+      if (const auto list = FindUniformList(bytes)) return StartDecoding(bytes, *list);
     }
-    if (record.has_header()) return LoadHeader(record.header());
-    RETURN_IF_ERROR(LoadTreeTracking(record.tree_tracking(), *tables_));
-    expected_record_count_ = record.record_count();
-    for (const proto::StoredTeam& team : record.teams()) RETURN_IF_ERROR(LoadTeam(team));
-    for (const proto::StoredSession& session : record.sessions()) {
-      RETURN_IF_ERROR(LoadSession(session));
-    }
-    for (const std::string& segment : record.segments()) RETURN_IF_ERROR(LoadSegment(segment));
-    for (const proto::StoredInode& inode : record.inodes()) RETURN_IF_ERROR(LoadInode(inode));
-    return absl::OkStatus();
+    RETURN_IF_ERROR(AppendFragments(/*max_pending_count=*/0));
+    google::protobuf::Arena arena;
+    ASSIGN_OR_RETURN(const MetadataRecord* record, ParseRecord(bytes, arena));
+    return LoadRecord(*record);
   }
 
   absl::Status Finish() override {
+    RETURN_IF_ERROR(AppendFragments(/*max_pending_count=*/0));
     if (!header_ || record_count_ != expected_record_count_ ||
         header_->team_count() != tables_->teams.GetTeamCount()) {
       return MakeSnapshotError("a record or a team is missing or surplus");
@@ -75,6 +108,59 @@ class Loader : public SnapshotLoader {
 
  private:
   bool IsTeam(TeamId team_id) const { return team_id < tables_->teams.GetTeamCount(); }
+
+  absl::Status LoadRecord(const MetadataRecord& record) {
+    if (record.has_header() == header_.has_value()) {
+      return MakeSnapshotError("exactly the first record must be the header");
+    }
+    if (record.has_header()) return LoadHeader(record.header());
+    RETURN_IF_ERROR(LoadTreeTracking(record.tree_tracking(), *tables_));
+    expected_record_count_ = record.record_count();
+    for (const proto::StoredTeam& team : record.teams()) RETURN_IF_ERROR(LoadTeam(team));
+    for (const proto::StoredSession& session : record.sessions()) {
+      RETURN_IF_ERROR(LoadSession(session));
+    }
+    ExtentStore::Segments::Fragment segments(tables_->extents.GetSegments().GetSize());
+    RETURN_IF_ERROR(DecodeSegments(record, segments));
+    tables_->extents.LoadSegments(std::move(segments));
+    Inodes::Fragment inodes(tables_->inodes.GetSlotCount());
+    RETURN_IF_ERROR(DecodeInodes(record, *tables_, inodes));
+    tables_->inodes.LoadInodes(std::move(inodes));
+    return absl::OkStatus();
+  }
+
+  absl::Status StartDecoding(std::string_view bytes, const UniformList& list) {
+    // Inodes refer to the segments, so only one of the lists has pending records.
+    RETURN_IF_ERROR(
+        AppendFragments(list.has_inodes == has_pending_inodes_ ? max_pending_count_ : 0));
+    has_pending_inodes_ = list.has_inodes;
+    if (pending_records_.empty()) {
+      next_slot_ = list.has_inodes ? tables_->inodes.GetSlotCount()
+                                   : tables_->extents.GetSegments().GetSize();
+    }
+    PendingRecord& record = pending_records_.emplace_back(next_slot_);
+    record.status = std::async(std::launch::async, &PendingRecord::Decode, &record,
+                               std::string(bytes), std::ref(*tables_));
+    next_slot_ += list.item_count;
+    return absl::OkStatus();
+  }
+
+  absl::Status AppendFragments(size_t max_pending_count) {
+    for (; pending_records_.size() > max_pending_count; pending_records_.pop_front()) {
+      PendingRecord& record = pending_records_.front();
+      if (absl::Status status = record.status.get(); !status.ok()) {
+        // The later records do not continue the table.
+        pending_records_.clear();
+        return status;
+      }
+      if (has_pending_inodes_) {
+        tables_->inodes.LoadInodes(std::move(record.inodes));
+      } else {
+        tables_->extents.LoadSegments(std::move(record.segments));
+      }
+    }
+    return absl::OkStatus();
+  }
 
   absl::Status LoadHeader(const proto::MetadataRecord::Header& header) {
     if (header.format_version() == 0 || header.format_version() > kSnapshotFormatVersion) {
@@ -141,104 +227,16 @@ class Loader : public SnapshotLoader {
     return absl::OkStatus();
   }
 
-  absl::Status LoadSegment(const std::string& bytes) {
-    if (bytes.size() % sizeof(Extent) != 0 || bytes.size() > kMaxSegmentExtents * sizeof(Extent)) {
-      return MakeSnapshotError("a segment has an invalid size");
-    }
-    std::vector<Extent> extents(bytes.size() / sizeof(Extent));
-    if (!bytes.empty()) std::memcpy(extents.data(), bytes.data(), bytes.size());
-    if (!std::ranges::all_of(extents, &Extent::IsValid)) {
-      return MakeSnapshotError("an extent is empty or out of range");
-    }
-    tables_->extents.LoadSegment(extents);
-    return absl::OkStatus();
-  }
-
-  absl::Status LoadInode(const proto::StoredInode& stored) {
-    if (!HasValidShape(stored) || stored.link_sequence() > tables_->last_sequence) {
-      return MakeSnapshotError("the fields of an inode do not match its state");
-    }
-    if (stored.attributes().size() > InodeExtras::kMaxAttributesBytes ||
-        (!stored.attributes().empty() && !proto::FileInfo().ParseFromString(stored.attributes()))) {
-      return MakeSnapshotError("the attributes of an inode are malformed");
-    }
-    RareInodeFields fields = {.retain_until_unix_ms = stored.retain_until_unix_ms(),
-                              .rewrite_version = stored.file().rewrite_version()};
-    if (stored.has_detachment()) {
-      ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
-    }
-    Inode inode{.state = static_cast<InodeState>(stored.state()),
-                .name = InodeName(stored.name()),
-                .parent = stored.parent(),
-                .generation = stored.generation(),
-                .link_sequence = stored.link_sequence(),
-                .modification_time_unix_ns = stored.modification_time_unix_ns(),
-                .change_time_unix_ns = stored.change_time_unix_ns(),
-                .extras = {stored.attributes(), std::move(fields)}};
-    if (stored.has_directory()) {
-      ASSIGN_OR_RETURN(DirectoryContent directory, DecodeDirectory(stored.directory()));
-      inode.content = DirectoryPointer(std::move(directory));
-    } else {
-      ASSIGN_OR_RETURN(inode.content, LoadFile(stored.file()));
-    }
-    tables_->inodes.LoadInode(std::move(inode));
-    return absl::OkStatus();
-  }
-
-  absl::StatusOr<std::shared_ptr<Detachment>> DecodeDetachment(
-      const proto::StoredInode::Detachment& stored) const {
-    if (!IsTeam(stored.team_id()) || !IsTeam(stored.creator_team_id()) ||
-        stored.time_unix_ms() < 0) {
-      return MakeSnapshotError("a staged or trashed inode has an unknown team or a negative time");
-    }
-    if (stored.staging_role() > static_cast<uint32_t>(StagingRole::kDuplicatePart)) {
-      return MakeSnapshotError("a staging file has an unknown role");
-    }
-    return std::make_shared<Detachment>(
-        stored.team_id(), stored.time_unix_ms(), stored.trash_path(), stored.creator_team_id(),
-        stored.session_id(), static_cast<StagingRole>(stored.staging_role()));
-  }
-
-  absl::StatusOr<DirectoryContent> DecodeDirectory(
-      const proto::StoredInode::Directory& stored) const {
-    const proto::StoredInode::PendingCopy& copy = stored.pending_copy();
-    if (!IsTeam(stored.team_id()) || !IsInRange(stored.byte_count(), kMaxTeamBytes) ||
-        !IsInRange(stored.file_count(), kMaxEntryCount) ||
-        !IsInRange(stored.directory_count(), kMaxEntryCount) ||
-        stored.max_depth() > kMaxPathDepth || stored.max_path_bytes() > kMaxPathBytes ||
-        copy.sequence() > tables_->last_sequence ||
-        (stored.has_pending_copy() && stored.file_count() + stored.directory_count() == 0)) {
-      return MakeSnapshotError("a field of a directory is out of range");
-    }
-    DirectoryContent directory{
-        .usage = {stored.byte_count(), stored.file_count(), stored.directory_count()},
-        .team_id = stored.team_id(),
-        .path_bounds = {static_cast<uint16_t>(stored.max_depth()),
-                        static_cast<uint16_t>(stored.max_path_bytes())},
-        .move_time_unix_ns = stored.move_time_unix_ns()};
-    if (stored.has_pending_copy()) {
-      directory.pending_copy =
-          std::make_shared<PendingCopy>(copy.source(), copy.sequence(), copy.cursor());
-    }
-    return directory;
-  }
-
-  absl::StatusOr<FileContent> LoadFile(const proto::StoredInode::File& stored) {
-    FileContent file{.version = stored.version()};
-
-    for (const SegmentSlot slot : stored.segment_slots()) {
-      if (!tables_->extents.LoadReference(file.extents, slot)) {
-        return MakeSnapshotError("a file has an unknown segment or exceeds the size limit");
-      }
-    }
-    return file;
-  }
-
   std::function<void(std::unique_ptr<Tables>&)> install_;
   std::unique_ptr<Tables> tables_ = std::make_unique<Tables>();
   std::optional<proto::MetadataRecord::Header> header_;
   uint64_t record_count_ = 0;
   uint64_t expected_record_count_ = 0;
+  const size_t max_pending_count_ = std::thread::hardware_concurrency();
+  bool has_pending_inodes_ = false;
+  size_t next_slot_ = 0;
+  // Must be destroyed before `tables_`.
+  std::deque<PendingRecord> pending_records_;
 };
 
 }  // namespace

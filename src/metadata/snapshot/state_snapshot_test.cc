@@ -73,6 +73,45 @@ TEST_F(StateSnapshotTest, RefusesInconsistentRecords) {
   }
 }
 
+// Its segments and its inodes fill several records each, which load on several threads.
+class LargeSnapshotTest : public StateSnapshotTest {
+ protected:
+  LargeSnapshotTest() {
+    AddTeam("a");
+    SelectClient("a");
+    for (int index = 0; index < 8; ++index) PutFiles(StrFormat("/a/tree/%d", index), 10'000);
+    EXPECT_OK(Mutate("update_file {file {path: '/a/tree/3/f00007'} set_attributes {key: 'k'}}"));
+    EXPECT_OK(Mutate("remove {path: '/a/tree/1' recursive: true}"));
+    EXPECT_OK(Mutate("remove {path: '/a/tree/2/f00005' purge: true}"));
+    EXPECT_OK(Mutate("create_snapshot {source: '/a/tree' destination: '/a/copy'}"));
+  }
+};
+
+TEST_F(LargeSnapshotTest, LoadRestoresIndexesAndChargesAndRefusesAnyInvalidRecord) {
+  const auto get_charged_bytes = [&] {
+    return GetState().GetMemoryBudget({}).GetTeamBytes(GetClient().principal.team_id);
+  };
+  const int64_t expected_bytes = get_charged_bytes();
+  const std::vector<std::string> expected_names = ListNames("/a/tree/5");
+  const std::vector<std::string> records = GetRecords();
+  ASSERT_OK(LoadRecords(records, GetState()));
+  EXPECT_TRUE(GetRecords() == records);
+  EXPECT_EQ(get_charged_bytes(), expected_bytes);
+  EXPECT_EQ(ListNames("/a/tree/5"), expected_names);
+  EXPECT_EQ(GetFileInfo("/a/tree/7/f09999").value().size(), 1U);
+
+  size_t edited_count = 0;
+  for (size_t index = 2; records[index][0] == static_cast<char>(RecordKind::kMetadata); ++index) {
+    const auto damage_item = [](proto::MetadataRecord& record) {
+      if (record.inodes().empty()) return record.mutable_segments(0)->push_back(0);
+      record.mutable_inodes(0)->set_state(9);
+    };
+    EXPECT_THAT(LoadEditedRecord(index, damage_item), HasCode(StatusCode::kDataLoss)) << index;
+    ++edited_count;
+  }
+  EXPECT_GE(edited_count, 4);
+}
+
 TEST_F(StateSnapshotTest, ObserverSurvivesInstallation) {
   struct Observer : ClusterObserver {
     void OnChunkChanged(ChunkId /*chunk_id*/) override { ++change_count; }

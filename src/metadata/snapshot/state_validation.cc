@@ -1,7 +1,11 @@
 #include "metadata/snapshot/state_validation.h"
 
+#include <algorithm>
 #include <array>
 #include <functional>
+#include <numeric>
+#include <span>
+#include <vector>
 
 #include <absl/hash/hash.h>
 
@@ -33,39 +37,52 @@ absl::Status ValidateRoot(const Tables& tables) {
   return MakeSnapshotError("the administrator and the root directory must exist");
 }
 
+// Returns true if `predicate` holds for all indexes below `count`. Uses all cores if they are many.
+bool HoldsForAll(size_t count, size_t min_range_size, absl::FunctionRef<bool(size_t)> predicate) {
+  const auto check_range = [&](size_t begin, size_t end) {
+    while (begin < end && predicate(begin)) ++begin;
+    return begin == end;
+  };
+  return std::ranges::all_of(MapParallelRanges(count, min_range_size, check_range),
+                             std::identity());
+}
+
 // Runs before anything follows a parent or source slot.
-absl::Status ValidateLinks(const InodeTable& inodes) {
-  for (InodeSlot slot = 0; slot < inodes.GetSlotCount(); ++slot) {
-    const Inode& inode = inodes[slot];
-    if (!IsDirectorySlot(inodes, inode.parent)) {
-      return MakeSnapshotError("a parent must be a directory");
-    }
-    if (inode.IsIncomplete()) {
-      const PendingCopy& copy = *inode.GetDirectory().pending_copy;
-      if (!IsDirectorySlot(inodes, copy.source) || copy.source == kRootSlot ||
-          (inodes[copy.source].IsIncomplete() &&
-           inodes[copy.source].GetDirectory().pending_copy->sequence >= copy.sequence)) {
-        return MakeSnapshotError("the source of a pending copy must be an older directory");
-      }
-    }
+absl::Status ValidateLinks(const InodeTable& inodes, std::span<const InodeSlot> directories) {
+  if (!HoldsForAll(inodes.GetSlotCount(), kMinParallelElementCount,
+                   [&](size_t slot) { return IsDirectorySlot(inodes, inodes[slot].parent); })) {
+    return MakeSnapshotError("a parent must be a directory");
   }
-  for (InodeSlot slot = 0; slot < inodes.GetSlotCount(); ++slot) {
-    if (!inodes[slot].IsDirectory()) continue;
+  const auto has_valid_source = [&](size_t index) {
+    const PendingCopy* copy = inodes[directories[index]].GetDirectory().pending_copy.get();
+    return copy == nullptr ||
+           (IsDirectorySlot(inodes, copy->source) && copy->source != kRootSlot &&
+            (!inodes[copy->source].IsIncomplete() ||
+             inodes[copy->source].GetDirectory().pending_copy->sequence < copy->sequence));
+  };
+  if (!HoldsForAll(directories.size(), kMinParallelElementCount, has_valid_source)) {
+    return MakeSnapshotError("the source of a pending copy must be an older directory");
+  }
+  const auto has_valid_depth = [&](size_t index) {
     size_t depth = 0;
-    for (InodeSlot ancestor = slot; ancestor != kRootSlot; ancestor = inodes[ancestor].parent) {
-      if (++depth > kMaxPathDepth) return MakeSnapshotError("a path is too deep or has a cycle");
+    for (InodeSlot slot = directories[index]; slot != kRootSlot; slot = inodes[slot].parent) {
+      if (++depth > kMaxPathDepth) return false;
     }
-  }
-  return absl::OkStatus();
+    return true;
+  };
+  if (HoldsForAll(directories.size(), kMinParallelElementCount, has_valid_depth))
+    return absl::OkStatus();
+  return MakeSnapshotError("a path is too deep or has a cycle");
 }
 
 // Purged directories keep stale totals, and incomplete ones count entries that they lack.
-absl::Status ValidateTotals(const InodeTable& inodes) {
-  for (InodeSlot slot = kRootSlot + 1; slot < inodes.GetSlotCount(); ++slot) {
+absl::Status ValidateTotals(const InodeTable& inodes, std::span<const InodeSlot> directories) {
+  const auto has_valid_totals = [&](size_t index) {
+    const InodeSlot slot = directories[index];
     const Inode& inode = inodes[slot];
-    if (!inode.IsDirectory() || inode.IsIncomplete() ||
+    if (slot == kRootSlot || inode.IsIncomplete() ||
         inodes.LocateInode(slot).state == InodeState::kReleased) {
-      continue;
+      return true;
     }
     Usage total;
     inodes.GetEntries().VisitChildren(slot, "", [&](InodeSlot entry) {
@@ -74,24 +91,31 @@ absl::Status ValidateTotals(const InodeTable& inodes) {
     });
     // ChargeLoadedInodes() derives this part later.
     total.memory_bytes = 0;
-    if (total != inode.GetDirectory().usage ||
-        inodes.GetPathBounds().GetBounds(slot) != inode.GetDirectory().path_bounds) {
-      return MakeSnapshotError("the totals of a directory must be those of its entries");
-    }
+    return total == inode.GetDirectory().usage &&
+           inodes.GetPathBounds().GetBounds(slot) == inode.GetDirectory().path_bounds;
+  };
+  if (HoldsForAll(directories.size(), GetMinDirectoryRangeSize(inodes, directories),
+                  has_valid_totals)) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  return MakeSnapshotError("the totals of a directory must be those of its entries");
 }
 
 // Compares a weighted sum of the extents with that of the chunks, which needs no random access.
 absl::Status ValidateChunkReferences(const Tables& tables) {
   const auto get_weight = [](ChunkId chunk_id) { return absl::HashOf(chunk_id) | 1; };
-  uint64_t difference = 0;
   const ExtentStore::Segments& segments = tables.extents.GetSegments();
-  for (size_t slot = 0; slot < segments.GetSize(); ++slot) {
-    for (const Extent& extent : segments[slot].extents.GetView()) {
-      if (!extent.IsHole()) difference += get_weight(extent.GetChunkId()) * extent.GetLength();
+  const auto sum_extents = [&](size_t begin, size_t end) {
+    uint64_t sum = 0;
+    for (size_t slot = begin; slot < end; ++slot) {
+      for (const Extent& extent : segments[slot].extents.GetView()) {
+        if (!extent.IsHole()) sum += get_weight(extent.GetChunkId()) * extent.GetLength();
+      }
     }
-  }
+    return sum;
+  };
+  const auto sums = MapParallelRanges(segments.GetSize(), kMinParallelElementCount, sum_extents);
+  uint64_t difference = std::reduce(sums.begin(), sums.end());
   const ChunkTable& chunks = tables.cluster.GetChunks();
   for (ChunkSlot slot = 0; slot < chunks.GetRecords().GetSize(); ++slot) {
     const ChunkRecord& chunk = chunks.GetRecords()[slot];
@@ -101,11 +125,9 @@ absl::Status ValidateChunkReferences(const Tables& tables) {
   return MakeSnapshotError("the references of the chunks must be those of the extents");
 }
 
-absl::Status RebuildTeamUsage(Tables& tables) {
-  for (InodeSlot slot = kRootSlot + 1; slot < tables.inodes.GetSlotCount(); ++slot) {
+absl::Status RebuildTeamUsage(Tables& tables, std::span<const InodeSlot> top_slots) {
+  for (const InodeSlot slot : top_slots) {
     const Inode& inode = tables.inodes[slot];
-    if (inode.IsIncomplete()) tables.copier.AddPendingCopy(slot);
-    if (inode.parent != kRootSlot) continue;
     const InodeLocation location = tables.inodes.LocateInode(slot);
     tables.teams.AddUsage(location, inode.GetUsage());
     const Team& team = tables.teams[location.team_id];
@@ -118,12 +140,23 @@ absl::Status RebuildTeamUsage(Tables& tables) {
 
 absl::Status FinishNamespace(Tables& tables) {
   RETURN_IF_ERROR(ValidateRoot(tables));
-  RETURN_IF_ERROR(ValidateLinks(tables.inodes));
-  tables.extents.FinishLoading();
+  const InodeTable& inodes = tables.inodes;
+  const std::vector<InodeSlot> directories = SelectIndexesInParallel(
+      inodes.GetSlotCount(), [&](InodeSlot slot) { return inodes[slot].IsDirectory(); });
+  RETURN_IF_ERROR(ValidateLinks(inodes, directories));
   if (!tables.inodes.RebuildIndexes()) return MakeSnapshotError("names and keys must be unique");
-  RETURN_IF_ERROR(ValidateTotals(tables.inodes));
-  ChargeLoadedInodes(tables);
-  return RebuildTeamUsage(tables);
+  RETURN_IF_ERROR(ValidateTotals(inodes, directories));
+  for (const InodeSlot slot : directories) {
+    if (inodes[slot].IsIncomplete()) tables.copier.AddPendingCopy(slot);
+  }
+  const std::vector<InodeSlot> top_slots =
+      SelectIndexesInParallel(inodes.GetSlotCount(), [&](InodeSlot slot) {
+        return slot != kRootSlot && inodes[slot].parent == kRootSlot &&
+               inodes[slot].state != InodeState::kFree;
+      });
+  ChargeLoadedInodes(tables, directories, top_slots);
+  tables.extents.FinishLoading();
+  return RebuildTeamUsage(tables, top_slots);
 }
 
 }  // namespace
