@@ -1,1 +1,2 @@
 rackfs_add_module(cli_node DEPENDS rackfs_cli rackfs_chunkserver rackfs_master rackfs_monitoring)
+target_link_libraries(cli_node_test PRIVATE rackfs_allocator)

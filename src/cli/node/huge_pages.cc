@@ -26,6 +26,16 @@ void* AllocateRegion(extent_hooks_t* /*hooks*/, void* address, size_t size, size
   return region;
 }
 
+// Adjacent mappings can always be merged. The default hook initializes the allocator state of a
+// thread that has only freed memory so far, which allocates while the arena is locked and
+// deadlocks.
+bool MergeRegions(extent_hooks_t* /*hooks*/, void* /*first_address*/, size_t /*first_size*/,
+                  void* /*second_address*/, size_t /*second_size*/, bool /*is_committed*/,
+                  unsigned /*arena_index*/) {
+  constexpr bool kHasFailed = false;
+  return kHasFailed;
+}
+
 template <typename Value>
 bool ReadAllocatorValue(const char* name, Value& value) {
   size_t size = sizeof(Value);  // NOLINT(bugprone-sizeof-expression): some values are pointers.
@@ -43,6 +53,7 @@ void EnableHugePagesForLargeHeap() {
   }
   static extent_hooks_t hooks = *default_hooks;
   hooks.alloc = AllocateRegion;
+  hooks.merge = MergeRegions;
   extent_hooks_t* new_hooks = &hooks;
   for (unsigned index = 0; index < arena_count; ++index) {
     mallctl(absl::StrFormat("arena.%d.extent_hooks", index).c_str(), nullptr, nullptr,
