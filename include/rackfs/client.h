@@ -59,7 +59,8 @@ class Client {
   Future<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size,
                                             TruncateOptions options = {});
   // Copies a file or directory tree as of one instant, without copying data.
-  Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
+  Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination,
+                                                  SnapshotOptions options = {});
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
   // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range. If it
   // needs several steps (docs/limits.md), a range that changes between them gives
@@ -192,6 +193,8 @@ class Client {
   // Gives the team `grantee` access to the directory of `team`.
   Future<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
   Future<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  // Needs feature level 4.
+  Future<absl::StatusOr<AccessKey>> CreateKeyWithOptions(std::string team, KeyOptions options);
   // The key can read what the team can, and hold shared locks. Needs feature level 2.
   Future<absl::StatusOr<AccessKey>> CreateReadOnlyKey(std::string team);
   Future<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);

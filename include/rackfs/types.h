@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -239,6 +240,9 @@ struct UndeleteTreeOptions {
   int64_t deleted_after_unix_ms = 0;
   // Replaces the path of the tree. Defaults to the original path.
   std::string destination;
+  // Restores the oldest entry of each path instead. In a directory that the call has restored, it
+  // moves the later version to the trash.
+  bool selects_oldest = false;
 };
 
 // A trash entry with files that was not restored, because an existing or later entry has its path.
@@ -397,6 +401,33 @@ struct AccessKey {
   std::string secret_key;
 };
 
+// A key with `forbids_purge`, `path` or `lifetime` cannot manage keys or grants. docs/security.md
+// describes them.
+struct KeyOptions {
+  bool is_read_only = false;
+  // What the key deletes or changes stays in the trash for the whole lifetime of that.
+  bool forbids_purge = false;
+  // If not empty, the key has access only at and below this absolute path.
+  std::string path;
+  // If positive, the key is revoked after this time.
+  std::chrono::milliseconds lifetime{0};
+  std::string label;
+};
+
+struct KeyInfo {
+  uint64_t key_id = 0;
+  // Without the lifetime.
+  KeyOptions options;
+  // Zero if the key does not expire.
+  int64_t expiry_time_unix_ms = 0;
+};
+
+struct SnapshotOptions {
+  // If positive, nobody can change the snapshot for this long, and only the administrator can
+  // remove it. Needs feature level 4.
+  std::chrono::milliseconds read_only_duration{0};
+};
+
 // An unset limit is left unchanged. Zero means unlimited.
 struct QuotaUpdate {
   std::optional<uint64_t> max_bytes;
@@ -420,6 +451,8 @@ struct TeamInfo {
   std::vector<uint64_t> key_ids;
   // A subset of `key_ids`.
   std::vector<uint64_t> read_only_key_ids;
+  // One for each of `key_ids`.
+  std::vector<KeyInfo> keys;
 };
 
 }  // namespace rackfs

@@ -91,10 +91,10 @@ Future<absl::StatusOr<FileInfo>> Client::Truncate(FileReference file, uint64_t s
       loop_->GetCore().Truncate(std::move(file), size, std::move(options)));
 }
 
-Future<absl::StatusOr<FileInfo>> Client::CreateSnapshot(std::string source,
-                                                        std::string destination) {
+Future<absl::StatusOr<FileInfo>> Client::CreateSnapshot(std::string source, std::string destination,
+                                                        SnapshotOptions options) {
   return loop_->StartOperation(
-      loop_->GetCore().CreateSnapshot(std::move(source), std::move(destination)));
+      loop_->GetCore().CreateSnapshot(std::move(source), std::move(destination), options));
 }
 
 Future<absl::StatusOr<FileInfo>> Client::Concatenate(std::vector<ConcatenationSource> sources,
@@ -250,6 +250,12 @@ Future<absl::Status> Client::SetGrant(std::string team, std::string grantee, Acc
 
 Future<absl::StatusOr<AccessKey>> Client::CreateAccessKey(std::string team) {
   return loop_->StartOperation(loop_->GetCore().CreateAccessKey(std::move(team)));
+}
+
+Future<absl::StatusOr<AccessKey>> Client::CreateKeyWithOptions(std::string team,
+                                                               KeyOptions options) {
+  return loop_->StartOperation(
+      loop_->GetCore().CreateKeyWithOptions(std::move(team), std::move(options)));
 }
 
 Future<absl::StatusOr<AccessKey>> Client::CreateReadOnlyKey(std::string team) {

@@ -95,7 +95,8 @@ class ClientCore {
   Task<absl::StatusOr<FileInfo>> UpdateFile(FileReference file, FileUpdate update);
   Task<absl::StatusOr<FileInfo>> Truncate(FileReference file, uint64_t size,
                                           TruncateOptions options = {});
-  Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination);
+  Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination,
+                                                SnapshotOptions options = {});
   Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                              PublishOptions target,
                                              std::vector<uint64_t> discarded_file_ids = {},
@@ -161,6 +162,7 @@ class ClientCore {
   Task<absl::Status> SetQuota(std::string team, QuotaUpdate quota);
   Task<absl::Status> SetGrant(std::string team, std::string grantee, AccessLevel level);
   Task<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
+  Task<absl::StatusOr<AccessKey>> CreateKeyWithOptions(std::string team, KeyOptions options);
   Task<absl::StatusOr<AccessKey>> CreateReadOnlyKey(std::string team);
   Task<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
   Task<absl::StatusOr<AccessKey>> GetAccessKey(std::string access_key);

@@ -307,11 +307,18 @@ Task<absl::StatusOr<LockResult>> ClientCore::SetLock(FileReference file, FileLoc
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::CreateSnapshot(std::string source,
-                                                          std::string destination) {
+                                                          std::string destination,
+                                                          SnapshotOptions options) {
   proto::MutationRequest request;
   request.mutable_create_snapshot()->set_source(std::move(source));
   request.mutable_create_snapshot()->set_destination(std::move(destination));
-  return MutateForFile(*context_, std::move(request));
+  if (options.read_only_duration <= 0ms)
+    co_return co_await MutateForFile(*context_, std::move(request));
+  request.mutable_create_snapshot()->set_read_only_duration_ms(options.read_only_duration.count());
+  CO_ASSIGN_OR_RETURN(FileInfo snapshot, co_await MutateForFile(*context_, std::move(request)));
+  if (snapshot.retain_until_unix_ms != 0) co_return snapshot;
+  co_return absl::FailedPreconditionError(
+      "the snapshot was created, but is not read-only; that needs feature level 4");
 }
 
 Task<absl::StatusOr<uint64_t>> ClientCore::CheckDataIsPresent(
@@ -522,6 +529,20 @@ Task<absl::StatusOr<AccessKey>> ClientCore::CreateAccessKey(std::string team) {
   proto::MutationRequest request;
   request.mutable_create_access_key()->set_team(std::move(team));
   return MutateForKey(*context_, std::move(request));
+}
+
+Task<absl::StatusOr<AccessKey>> ClientCore::CreateKeyWithOptions(std::string team,
+                                                                 KeyOptions options) {
+  if (options.lifetime < 0ms) co_return absl::InvalidArgumentError("lifetime must not be negative");
+  proto::MutationRequest request;
+  proto::CreateKeyWithOptions& operation = *request.mutable_create_key_with_options();
+  operation.set_team(std::move(team));
+  operation.set_is_read_only(options.is_read_only);
+  operation.set_lifetime_ms(options.lifetime.count());
+  operation.mutable_options()->set_forbids_purge(options.forbids_purge);
+  operation.mutable_options()->set_path(std::move(options.path));
+  operation.mutable_options()->set_label(std::move(options.label));
+  co_return co_await MutateForKey(*context_, std::move(request));
 }
 
 Task<absl::StatusOr<AccessKey>> ClientCore::CreateReadOnlyKey(std::string team) {

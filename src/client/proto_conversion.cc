@@ -1,5 +1,7 @@
 #include "client/proto_conversion.h"
 
+#include <algorithm>
+
 #include "common/identifiers.h"
 
 namespace rackfs {
@@ -87,6 +89,17 @@ TeamInfo DecodeTeamInfo(const proto::TeamInfo& team) {
                 .key_ids = {team.key_ids().begin(), team.key_ids().end()}};
   for (const uint64_t key_id : team.key_ids()) {
     if (IsReadOnlyKey(key_id)) info.read_only_key_ids.push_back(key_id);
+    const auto described =
+        std::ranges::find(team.described_keys(), key_id, &proto::DescribedKey::key_id);
+    const proto::KeyOptions& options = described == team.described_keys().end()
+                                           ? proto::KeyOptions::default_instance()
+                                           : described->options();
+    info.keys.push_back({key_id,
+                         {.is_read_only = IsReadOnlyKey(key_id),
+                          .forbids_purge = options.forbids_purge(),
+                          .path = options.path(),
+                          .label = options.label()},
+                         options.expiry_time_unix_ms()});
   }
   for (const proto::TeamInfo::Grant& grant : team.grants()) {
     info.grants.emplace(grant.grantee(), static_cast<AccessLevel>(grant.level()));

@@ -39,7 +39,7 @@ class TreeUndeletion {
     CO_ASSIGN_OR_RETURN(destination_root_,
                         SplitPath(options_.destination.empty() ? path_ : options_.destination));
     CO_RETURN_IF_ERROR(co_await ListCandidates());
-    MarkSupersededCandidates();
+    if (!options_.selects_oldest) MarkSupersededCandidates();
     // A directory precedes its entries, whose undeletion would create it without its attributes.
     TaskGroup tasks(core_.GetRuntime());
     for (auto& [depth, candidates] : candidates_by_depth_) {
@@ -74,7 +74,8 @@ class TreeUndeletion {
     const bool has_files = !entry.file.is_directory || entry.file.file_count > 0;
     // The entries of one path and team are listed in the order of their deletion.
     const bool is_newer = entry.deletion_time_unix_ms >= candidate.deletion_time_unix_ms;
-    if (has_files == candidate.has_files ? is_newer : has_files) {
+    const bool is_preferred = options_.selects_oldest ? candidate.trash_id == 0 : is_newer;
+    if (has_files == candidate.has_files ? is_preferred : has_files) {
       candidate = {.trash_id = entry.trash_id,
                    .deletion_time_unix_ms = entry.deletion_time_unix_ms,
                    .has_files = has_files};
@@ -123,6 +124,13 @@ class TreeUndeletion {
         })) {
       co_return;
     }
+    // The entry was created after the deletion of an ancestor.
+    if (options_.selects_oldest &&
+        std::ranges::any_of(ListAncestors(path), [&](const Candidate* ancestor) {
+          return ancestor->deletion_time_unix_ms < candidate->deletion_time_unix_ms;
+        })) {
+      co_return;
+    }
     if (candidate->is_superseded) {
       RecordConflict(path, *candidate);
       if (!candidate->empty_directory_trash_id) co_return;
@@ -132,7 +140,13 @@ class TreeUndeletion {
     }
     // With a path, each call would list the trash again to check the id.
     const UndeleteOptions options = {candidate->trash_id, GetDestination(path)};
-    const absl::Status status = (co_await core_.Undelete(/*path=*/"", options)).status();
+    absl::Status status = (co_await core_.Undelete(/*path=*/"", options)).status();
+    // A restored ancestor has brought back a later version of the entry.
+    if (options_.selects_oldest && absl::IsAlreadyExists(status) && candidate->has_files &&
+        std::ranges::any_of(ListAncestors(path), &Candidate::is_restored)) {
+      status = co_await core_.Remove(options.destination, {.recursive = true});
+      if (status.ok()) status = (co_await core_.Undelete(/*path=*/"", options)).status();
+    }
     if (status.ok()) {
       candidate->is_restored = true;
       ++result_.restored_count;

@@ -155,7 +155,8 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
                                         proto::QueryResponse& response) const {
   RETURN_IF_ERROR(Authenticate(principal));
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
-  RETURN_IF_ERROR(metadata::AnswerQuery(*tables_, caller, request, response));
+  RETURN_IF_ERROR(metadata::AnswerQuery(
+      *tables_, caller, tables_->teams.GetKeyOptions(principal).path(), request, response));
   if (request.get_file_info().requires_write_access() &&
       !HasWriteAccess(principal, response.file().file_id())) {
     return absl::PermissionDeniedError(absl::StrFormat(
@@ -196,7 +197,7 @@ std::optional<TeamId> MetadataState::FindSessionTeam(SessionId session_id) const
 bool MetadataState::IsSessionOwner(const Principal& principal, SessionId session_id) const {
   const metadata::Session* session = tables_->sessions.FindSession(session_id);
   return session != nullptr && session->team_id == principal.team_id &&
-         session->is_read_only == IsReadOnlyKey(principal.key_id);
+         metadata::MatchesSessionKey(*tables_, *session, principal);
 }
 
 size_t MetadataState::CountSessionResources(SessionId session_id) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdlib>
+#include <optional>
 #include <string>
 
 #include <absl/strings/str_cat.h>
@@ -15,6 +17,11 @@ inline std::string GetHeldCopyPrefix(FileId directory_id) {
 }
 inline std::string GetHeldCopyPath(FileId directory_id, FileId file_id) {
   return absl::StrCat(GetHeldCopyPrefix(directory_id), file_id);
+}
+
+inline std::optional<FileId> FindHeldDirectoryId(const std::string& path) {
+  if (!path.starts_with("held/")) return std::nullopt;
+  return std::strtoull(path.c_str() + path.find('/') + 1, nullptr, 10);
 }
 
 }  // namespace rackfs

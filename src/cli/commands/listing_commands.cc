@@ -70,6 +70,8 @@ void AddStatCommand(Command& root) {
     report["file_id"] = std::to_string(file.file_id);
     if (file.is_directory) {
       report["file_count"] = file.file_count;
+      if (file.retain_until_unix_ms != 0)
+        report["read_only_until"] = FormatUnixTime(file.retain_until_unix_ms);
     } else {
       report["version"] = ConvertToExactJson(file.version);
       report["extent_count"] = file.extent_count;

@@ -54,8 +54,17 @@ void AddSnapshotCommand(Command& root) {
       root.AddCommand("snapshot", "Copy a file or tree as of one instant, without copying data");
   const auto& source = command.AddArgument("SOURCE", "File or directory");
   const auto& destination = command.AddArgument("DESTINATION", "New path");
+  const auto& is_read_only = command.AddFlag(
+      "--read-only", "The team cannot change or remove the snapshot until it expires");
+  const auto& duration =
+      command.AddDurationOption("--expires", "With --read-only, how long that lasts");
   SetClientAction(command, [&](Client& client) {
-    return client.CreateSnapshot(source, destination).Get().status();
+    if (is_read_only != duration.has_value() || (duration && *duration <= 0s)) {
+      return absl::InvalidArgumentError("--read-only and a positive --expires require each other");
+    }
+    const SnapshotOptions options = {
+        std::chrono::ceil<std::chrono::milliseconds>(duration.value_or(0s))};
+    return client.CreateSnapshot(source, destination, options).Get().status();
   });
 }
 

@@ -25,8 +25,7 @@ namespace fs = std::filesystem;
 const std::map<std::string, AccessLevel> kAccessLevels = {
     {"none", AccessLevel::kNone}, {"read", AccessLevel::kRead}, {"write", AccessLevel::kWrite}};
 
-using KeyCreator =
-    std::function<Future<absl::StatusOr<AccessKey>>(Client&, const std::string& team)>;
+using KeyCreator = std::function<absl::StatusOr<AccessKey>(Client&, const std::string& team)>;
 
 // Runs before the key is created, so that a mistyped path does not lose the secret.
 absl::Status ValidateKeyDestination(const std::string& path) {
@@ -48,7 +47,7 @@ void SetKeyCreationAction(Command& command, const KeyCreator& create_key) {
   const auto write_key = [&, create_key](ClientConfig config) -> absl::Status {
     if (*path != "-") RETURN_IF_ERROR(ValidateKeyDestination(*path));
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
-    ASSIGN_OR_RETURN(const AccessKey key, create_key(*client, team).Get());
+    ASSIGN_OR_RETURN(const AccessKey key, create_key(*client, team));
     config.access_key = key.access_key;
     config.secret_key = key.secret_key;
     const std::string text = FormatClientConfig(config);
@@ -159,13 +158,62 @@ void AddGrantCommand(Command& parent) {
   });
 }
 
+void AddKeyListCommand(Command& parent) {
+  Command& command = parent.AddCommand("list", "Show the keys of a team and their restrictions");
+  const auto& team = command.AddArgument("NAME", "Team");
+  const auto& is_json = command.AddJsonFlag();
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    if (team.empty()) return absl::InvalidArgumentError("NAME must not be empty");
+    ASSIGN_OR_RETURN(const std::vector<TeamInfo> teams, client.ListTeams(team).Get());
+    Json keys = Json::array();
+    std::vector<std::vector<std::string>> rows = {{"ID", "ACCESS", "PATH", "EXPIRES", "LABEL"}};
+    for (const auto& [key_id, options, expiry_time_unix_ms] : teams.front().keys) {
+      const char* write_access = options.forbids_purge ? "no-purge" : "write";
+      const char* access = options.is_read_only ? "read" : write_access;
+      const std::string expiry =
+          expiry_time_unix_ms == 0 ? "" : FormatUnixTime(expiry_time_unix_ms);
+      keys.push_back({{"id", ConvertToExactJson(key_id)},
+                      {"access", access},
+                      {"path", options.path.empty() ? Json() : Json(options.path)},
+                      {"expires", expiry.empty() ? Json() : Json(expiry)},
+                      {"label", options.label}});
+      rows.push_back({absl::StrCat(key_id), access, options.path.empty() ? "-" : options.path,
+                      expiry.empty() ? "-" : expiry, options.label});
+    }
+    is_json ? PrintJson(keys) : PrintTable(rows);
+    return absl::OkStatus();
+  });
+}
+
 void AddKeyCommands(Command& parent) {
-  Command& key = parent.AddCommand("key", "Create or revoke access keys");
+  Command& key = parent.AddCommand("key", "Create, list or revoke access keys");
   Command& create = key.AddCommand("create", "Create another key of a team, or of \"admin\"");
   const auto& is_read_only = create.AddFlag("--read-only", "The key cannot change anything");
-  SetKeyCreationAction(create, [&](Client& client, const std::string& team) {
-    return is_read_only ? client.CreateReadOnlyKey(team) : client.CreateAccessKey(team);
-  });
+  const auto& forbids_purge =
+      create.AddFlag("--no-purge", "What the key deletes or changes stays in the trash");
+  const auto& path =
+      create.AddOption("--path", "PATH", "The key has access only to this directory");
+  const auto& lifetime = create.AddDurationOption("--expires", "Revoke the key after this time");
+  const auto& label = create.AddOption("--label", "TEXT", "Shown by `rackfs team key list`");
+  SetKeyCreationAction(
+      create, [&](Client& client, const std::string& team) -> absl::StatusOr<AccessKey> {
+        if (!forbids_purge && !path && !lifetime && !label) {
+          return (is_read_only ? client.CreateReadOnlyKey(team) : client.CreateAccessKey(team))
+              .Get();
+        }
+        // Either would give the key no such restriction.
+        if (path == "" || (lifetime && *lifetime < 1ms)) {
+          return absl::InvalidArgumentError(
+              "--path must not be empty, and --expires must be positive");
+        }
+        return client
+            .CreateKeyWithOptions(
+                team, {is_read_only, forbids_purge, path.value_or(""),
+                       std::chrono::ceil<std::chrono::milliseconds>(lifetime.value_or(0s)),
+                       label.value_or("")})
+            .Get();
+      });
+  AddKeyListCommand(key);
 
   Command& command = key.AddCommand("revoke", "Revoke a key");
   const auto& team = command.AddArgument("NAME", "Team");
@@ -181,7 +229,7 @@ void AddTeamCommands(Command& root) {
   Command& team = root.AddCommand("team", "Manage teams, quotas, grants and keys");
   SetKeyCreationAction(
       team.AddCommand("add", "Create a team, its directory /NAME and its first key"),
-      &Client::CreateTeam);
+      [](Client& client, const std::string& name) { return client.CreateTeam(name).Get(); });
   AddRemoveCommand(team);
   AddListCommand(team);
   AddQuotaCommand(team);

@@ -59,8 +59,8 @@ absl::Status RestoreEntry(Client& client, const std::string& path, const Undelet
 }
 
 absl::Status RestoreTree(Client& client, const std::string& path, const std::string& destination,
-                         const std::optional<std::string>& deleted_after) {
-  UndeleteTreeOptions options = {.destination = destination};
+                         const std::optional<std::string>& deleted_after, bool selects_oldest) {
+  UndeleteTreeOptions options = {.destination = destination, .selects_oldest = selects_oldest};
   if (deleted_after) {
     ASSIGN_OR_RETURN(const absl::Time time, ParseDate(*deleted_after));
     options.deleted_after_unix_ms = absl::ToUnixMillis(time);
@@ -87,12 +87,16 @@ void AddUndeleteCommand(Command& root) {
   const auto& deleted_after = command.AddOption(
       "--deleted-after", "TIME",
       "With -r, ignore earlier deletions: YYYY-MM-DD in UTC, or an RFC 3339 time");
+  const auto& selects_oldest =
+      command.AddFlag("--oldest", "With -r, restore the oldest version of each path");
   const auto& trash_id = command.AddCountOption("--id", "Trash entry (default: the newest)");
   const auto& destination = command.AddOption("--to", "PATH", "Restore under another path");
   SetClientAction(command, [&](Client& client) {
     if (is_recursive && trash_id) return absl::InvalidArgumentError("-r excludes --id");
-    if (is_recursive) return RestoreTree(client, path, destination.value_or(""), deleted_after);
+    if (is_recursive)
+      return RestoreTree(client, path, destination.value_or(""), deleted_after, selects_oldest);
     if (deleted_after) return absl::InvalidArgumentError("--deleted-after requires -r");
+    if (selects_oldest) return absl::InvalidArgumentError("--oldest requires -r");
     return RestoreEntry(client, path, {trash_id.value_or(0), destination.value_or("")});
   });
 }

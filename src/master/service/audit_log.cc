@@ -86,6 +86,7 @@ const google::protobuf::Message* FindAuditedOperation(const proto::MutationReque
     case Request::kSetGrant:
     case Request::kCreateAccessKey:
     case Request::kCreateReadOnlyKey:
+    case Request::kCreateKeyWithOptions:
     case Request::kRevokeAccessKey:
       return &Request::GetReflection()->GetMessage(
           request, Request::GetDescriptor()->FindFieldByNumber(request.operation_case()));

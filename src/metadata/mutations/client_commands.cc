@@ -31,8 +31,12 @@ std::string RepeatResult(const std::string& result) {
       "the request was refused with an oversized error: result_bytes=%d", result.size())));
 }
 
+Principal GetPrincipal(const proto::ClientCommand& command) {
+  return {command.is_server(), command.team_id(), command.key_id()};
+}
+
 absl::Status Authenticate(const Tables& tables, const proto::ClientCommand& command) {
-  return tables.teams.Authenticate({command.is_server(), command.team_id(), command.key_id()});
+  return tables.teams.Authenticate(GetPrincipal(command));
 }
 
 std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
@@ -49,8 +53,11 @@ std::string OpenSession(Tables& tables, const proto::ClientCommand& command) {
   }
   proto::MutationResponse response;
   response.set_session_id(tables.IssueSequence());
-  tables.sessions.AddSession(response.session_id(), GetCaller(command)).is_read_only =
-      IsReadOnlyKey(command.key_id());
+  Session& session = tables.sessions.AddSession(response.session_id(), GetCaller(command));
+  session.is_read_only = IsReadOnlyKey(command.key_id());
+  if (IsRestricted(tables.teams.GetKeyOptions(GetPrincipal(command)))) {
+    session.restricted_key_id = command.key_id();
+  }
   return response.SerializeAsString();
 }
 
@@ -59,7 +66,7 @@ absl::Status ValidateSequence(const Tables& tables, const proto::ClientCommand& 
                               const proto::MutationRequest& request) {
   const Session* session = tables.sessions.FindSession(request.session_id());
   if (session == nullptr || session->team_id != GetCaller(command) ||
-      session->is_read_only != IsReadOnlyKey(command.key_id())) {
+      !MatchesSessionKey(tables, *session, GetPrincipal(command))) {
     return WithReason(absl::FailedPreconditionError(absl::StrFormat(
                           "session %d has expired or does not exist", request.session_id())),
                       ErrorReason::kSessionExpired);
@@ -109,7 +116,7 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
   }
   return Mutation(tables, GetCaller(command), command.is_server(), session_id, time_unix_ms,
                   response)
-      .Execute(request);
+      .ExecuteWithKey(request, tables.teams.GetKeyOptions(GetPrincipal(command)));
 }
 
 // Returns a serialized MutationResponse. Adds to `committed_bytes` if it applies a commit.
@@ -173,6 +180,13 @@ std::string ApplyBatch(Tables& tables, const proto::ClientCommand& command, int6
 
 TeamId GetCaller(const proto::ClientCommand& command) {
   return command.is_server() ? kAdministratorTeamId : command.team_id();
+}
+
+// The open chunks of a session would let another key read what it has written.
+bool MatchesSessionKey(const Tables& tables, const Session& session, const Principal& principal) {
+  if (session.restricted_key_id != 0) return session.restricted_key_id == principal.key_id;
+  return session.is_read_only == IsReadOnlyKey(principal.key_id) &&
+         !IsRestricted(tables.teams.GetKeyOptions(principal));
 }
 
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,

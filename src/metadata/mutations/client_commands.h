@@ -13,6 +13,9 @@ namespace rackfs::metadata {
 // Returns the team with whose rights `command` is applied.
 TeamId GetCaller(const proto::ClientCommand& command);
 
+// True if the key of `principal` can use `session`, which belongs to its team.
+bool MatchesSessionKey(const Tables& tables, const Session& session, const Principal& principal);
+
 // Applies each request of `command` unless its session already has a result for it. Returns a
 // serialized MutationResponse, or a BatchResponse for a batch. `arena` holds temporary messages.
 std::string ApplyClientCommand(Tables& tables, const proto::ClientCommand& command,

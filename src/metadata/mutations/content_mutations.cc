@@ -433,6 +433,7 @@ absl::StatusOr<ConcatenationPlan> Mutation::PlanConcatenation(const proto::Conca
 absl::Status Mutation::UpdateFile(const proto::UpdateFile& request) {
   ASSIGN_OR_RETURN(const ResolvedFile file,
                    ResolveInode(tables_, caller_, request.file(), proto::ACCESS_LEVEL_WRITE));
+  RETURN_IF_ERROR(CheckNotReadOnly(file.slot, file.team_id));
   const Inode& inode = tables_.inodes[file.slot];
   if (request.has_retain_until_unix_ms()) {
     if (inode.IsDirectory()) return MakeIsDirectoryError(DescribeFile(request.file()));

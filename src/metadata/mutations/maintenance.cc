@@ -110,7 +110,8 @@ void AdvanceCopies(Tables& tables, const proto::MaintainNamespace& command) {
 
 bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
                       const proto::MaintainNamespace& command) {
-  return GetGarbageCount(tables) > 0 || tables.copier.GetPendingSnapshotCount() > 0 ||
+  return tables.teams.FindExpiredKey(time_unix_ms).has_value() || GetGarbageCount(tables) > 0 ||
+         tables.copier.GetPendingSnapshotCount() > 0 ||
          FindExpiredInode(tables, time_unix_ms, command).has_value() ||
          FindEndedBackupHold(tables, time_unix_ms, command).has_value() ||
          FindEndedMemberHold(tables, time_unix_ms, command).has_value();
@@ -119,6 +120,11 @@ bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
 void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
                        const proto::MaintainNamespace& command) {
   FileTree tree(tables, time_unix_ms);
+  for (int64_t count = 0; count < kExpiryBudget; ++count) {
+    const std::optional<Principal> key = tables.teams.FindExpiredKey(time_unix_ms);
+    if (!key) break;
+    tables.teams.RevokeKey(key->team_id, key->key_id);
+  }
   for (int64_t count = 0; count < kExpiryBudget; ++count) {
     const std::optional<InodeSlot> slot = FindExpiredInode(tables, time_unix_ms, command);
     if (!slot) break;

@@ -79,6 +79,8 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
       return CreateAccessKey(request.create_access_key().team(), /*is_read_only=*/false);
     case Request::kCreateReadOnlyKey:
       return CreateAccessKey(request.create_read_only_key().team(), /*is_read_only=*/true);
+    case Request::kCreateKeyWithOptions:
+      return CreateKeyWithOptions(request.create_key_with_options());
     case Request::kRemoveTeam:
       return RemoveTeam(request.remove_team());
     case Request::kRevokeAccessKey:
@@ -98,13 +100,17 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
 }
 
 absl::StatusOr<ResolvedPath> Mutation::ResolveWritablePath(std::string_view path) const {
-  return ResolvePath(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE);
+  absl::StatusOr<ResolvedPath> resolved =
+      ResolvePath(tables_, caller_, path, proto::ACCESS_LEVEL_WRITE);
+  if (resolved.ok()) RETURN_IF_ERROR(CheckNotReadOnly(resolved->slot, resolved->team_id));
+  return resolved;
 }
 
 absl::StatusOr<ResolvedFile> Mutation::ResolveUnlockedFile(
     const proto::FileReference& reference) const {
   ASSIGN_OR_RETURN(const ResolvedFile file,
                    ResolveFile(tables_, caller_, reference, proto::ACCESS_LEVEL_WRITE));
+  RETURN_IF_ERROR(CheckNotReadOnly(file.slot, file.team_id));
   if (IsLocked(file.slot)) return MakeLockedError(file.slot, DescribeFile(reference));
   if (tables_.cluster.HasFeatureLevel(kFeatureLevel3)) {
     RETURN_IF_ERROR(CheckNotSymlink(tables_, file.slot, reference));
@@ -114,6 +120,12 @@ absl::StatusOr<ResolvedFile> Mutation::ResolveUnlockedFile(
 
 bool Mutation::IsLocked(InodeSlot slot) const {
   return tables_.inodes[slot].GetRetainUntilUnixMs() > tree_.GetTimeUnixMs();
+}
+
+int64_t Mutation::GetTimeAfter(uint64_t duration_ms) const {
+  constexpr uint64_t kMaxDurationMs = uint64_t{1} << 50;
+  return tables_.cluster.GetLatestTimeUnixMs() +
+         static_cast<int64_t>(std::min(duration_ms, kMaxDurationMs));
 }
 
 absl::Status Mutation::MakeLockedError(InodeSlot slot, std::string_view path) const {
@@ -135,6 +147,7 @@ absl::Status Mutation::CheckRemovable(const ResolvedPath& path) const {
         absl::StrFormat("%s is the directory of a team and cannot be removed, renamed or replaced",
                         path.GetCanonicalPath()));
   }
+  RETURN_IF_ERROR(CheckNotReadOnly(path.slot, path.team_id));
   if (IsLocked(path.slot)) return MakeLockedError(path.slot, path.GetCanonicalPath());
   return absl::OkStatus();
 }

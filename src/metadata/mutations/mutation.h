@@ -32,6 +32,8 @@ class Mutation {
 
   // `request` must not open or close a session.
   absl::Status Execute(const proto::MutationRequest& request);
+  // Also enforces the restrictions of `key`. In key_restrictions.cc.
+  absl::Status ExecuteWithKey(const proto::MutationRequest& request, const proto::KeyOptions& key);
 
  private:
   // A validated path for an inode. What is present there goes to the trash.
@@ -52,6 +54,8 @@ class Mutation {
   absl::StatusOr<ResolvedPath> ResolveWritablePath(std::string_view path) const;
   absl::StatusOr<ResolvedFile> ResolveUnlockedFile(const proto::FileReference& reference) const;
   bool IsLocked(InodeSlot slot) const;
+  // Returns a time that the clocks have not reached before `duration_ms` have passed.
+  int64_t GetTimeAfter(uint64_t duration_ms) const;
   absl::Status MakeLockedError(InodeSlot slot, std::string_view path) const;
   absl::Status CheckRemovable(const ResolvedPath& path) const;
   absl::Status CheckEmpty(const ResolvedPath& path) const;
@@ -129,6 +133,21 @@ class Mutation {
   absl::Status PurgeTrash(const proto::PurgeTrash& request);
   absl::Status CreateSnapshot(const proto::CreateSnapshot& request);
 
+  // key_restrictions.cc
+  absl::Status CheckNoPurge(const proto::MutationRequest& request) const;
+  // Returns the file whose present state must be copied to the trash before `request`.
+  absl::StatusOr<std::optional<InodeSlot>> FindEndangeredFile(
+      const proto::MutationRequest& request) const;
+
+  // read_only_trees.cc
+  bool IsReadOnlyTree(InodeSlot slot, TeamId team_id) const;
+  // Returns ErrorReason::kRetentionLocked for the directory of a read-only snapshot, and below it.
+  absl::Status CheckNotReadOnly(InodeSlot slot, TeamId team_id) const;
+  absl::Status CheckReadOnlyTreeCount(TeamId team_id) const;
+  // `slot` must be detached. A file gets a retention lock.
+  void MakeReadOnly(InodeSlot slot, TeamId team_id, int64_t end_time_unix_ms);
+  void EndReadOnlyTree(InodeSlot slot, TeamId team_id);
+
   // lock_table.cc
   absl::Status SetLock(const proto::SetLock& request);
 
@@ -141,6 +160,7 @@ class Mutation {
   absl::Status SetQuota(const proto::SetQuota& request);
   absl::Status SetGrant(const proto::SetGrant& request);
   absl::Status CreateAccessKey(const std::string& team, bool is_read_only);
+  absl::Status CreateKeyWithOptions(const proto::CreateKeyWithOptions& request);
   absl::Status RevokeAccessKey(const proto::RevokeAccessKey& request);
   void IssueAccessKey(TeamId team_id, bool is_read_only);
 

@@ -133,11 +133,14 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
     RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
   }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
-  RETURN_IF_ERROR(CheckRemovable(path));
+  const bool ends_read_only_tree =
+      caller_ == kAdministratorTeamId && IsReadOnlyTree(path.slot, path.team_id);
+  if (!ends_read_only_tree) RETURN_IF_ERROR(CheckRemovable(path));
   const std::optional<ResolvedPath> parent =
       request.removes_empty_parents() ? FindEmptiedAncestor(path) : std::nullopt;
   RecordRemoval(path);
   if (parent) RecordDirectoryChange(*parent);
+  if (ends_read_only_tree) EndReadOnlyTree(path.slot, path.team_id);
   if (request.purge()) {
     tree_.ReleaseInode(path.slot);
   } else {
@@ -291,8 +294,15 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
         kRetryDelay);
   }
 
+  const bool is_read_only = request.read_only_duration_ms() != 0;
+  if (is_read_only) RETURN_IF_ERROR(CheckReadOnlyTreeCount(destination.path.team_id));
+
   const uint64_t sequence = tables_.IssueSequence();
-  LinkInode(tables_.copier.CopyInode(source.slot, sequence), destination);
+  const InodeSlot copy = tables_.copier.CopyInode(source.slot, sequence);
+  if (is_read_only) {
+    MakeReadOnly(copy, destination.path.team_id, GetTimeAfter(request.read_only_duration_ms()));
+  }
+  LinkInode(copy, destination);
   int64_t budget = kCopyBudget;
   tables_.copier.AdvanceSnapshot(sequence, budget);
   return absl::OkStatus();

@@ -10,6 +10,8 @@
 namespace rackfs::metadata {
 namespace {
 
+constexpr size_t kMaxKeyLabelBytes = 255;
+
 absl::Status ValidateTeamName(const std::string& name) {
   if (name.size() <= kMaxTeamNameBytes && name.find('/') == std::string::npos && !name.empty() &&
       std::ranges::none_of(name, absl::ascii_iscntrl)) {
@@ -123,6 +125,32 @@ absl::Status Mutation::CreateAccessKey(const std::string& team, bool is_read_onl
   return absl::OkStatus();
 }
 
+absl::Status Mutation::CreateKeyWithOptions(const proto::CreateKeyWithOptions& request) {
+  ASSIGN_OR_RETURN(const TeamId team_id,
+                   tables_.teams.FindAdministeredTeam(caller_, request.team()));
+  proto::KeyOptions options;
+  options.set_forbids_purge(request.options().forbids_purge());
+  options.set_label(request.options().label());
+  if (options.label().size() > kMaxKeyLabelBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat("the label has %d bytes, the limit is %d",
+                                                      options.label().size(), kMaxKeyLabelBytes));
+  }
+  if (!request.options().path().empty()) {
+    ASSIGN_OR_RETURN(const PathComponents components, SplitPath(request.options().path()));
+    options.set_path(JoinPath(components));
+    RETURN_IF_ERROR(
+        ResolvePath(tables_, team_id, options.path(), proto::ACCESS_LEVEL_READ).status());
+  }
+  if (request.lifetime_ms() != 0)
+    options.set_expiry_time_unix_ms(GetTimeAfter(request.lifetime_ms()));
+  if (team_id == kAdministratorTeamId && IsRestricted(options)) {
+    return absl::InvalidArgumentError("a key of the administrator cannot have restrictions");
+  }
+  RETURN_IF_ERROR(CreateAccessKey(request.team(), request.is_read_only()));
+  tables_.teams.SetKeyOptions(team_id, response_.access_key().key_id(), options);
+  return absl::OkStatus();
+}
+
 absl::Status Mutation::RevokeAccessKey(const proto::RevokeAccessKey& request) {
   ASSIGN_OR_RETURN(const TeamId team_id,
                    tables_.teams.FindAdministeredTeam(caller_, request.team()));
@@ -134,7 +162,7 @@ absl::Status Mutation::RevokeAccessKey(const proto::RevokeAccessKey& request) {
   if (team_id == kAdministratorTeamId && key_ids.size() == 1) {
     return absl::FailedPreconditionError("the last key of the administrator cannot be revoked");
   }
-  tables_.teams.GetMutable(team_id).key_ids.erase(request.key_id());
+  tables_.teams.RevokeKey(team_id, request.key_id());
   return absl::OkStatus();
 }
 

@@ -61,12 +61,12 @@ void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment)
   AttachInode(slot, InodeState::kStaged);
 }
 
-void FileTree::TrashInode(InodeSlot slot, std::string path) {
-  const TeamId team_id = tables_.inodes.LocateInode(slot).team_id;
+void FileTree::TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id) {
+  if (!team_id) team_id = tables_.inodes.LocateInode(slot).team_id;
   DetachInode(slot);
   Inode& inode = RecordChange(slot);
   inode.SetField(&RareInodeFields::detachment,
-                 std::make_shared<Detachment>(team_id, tables_.cluster.GetLatestTimeUnixMs(),
+                 std::make_shared<Detachment>(*team_id, tables_.cluster.GetLatestTimeUnixMs(),
                                               std::move(path)));
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kTrashed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,7 +33,8 @@ class FileTree {
   void LinkInodeWithParents(InodeSlot slot, InodeSlot parent,
                             std::span<const std::string_view> names);
   void StageFile(InodeSlot slot, std::string key, Detachment detachment);
-  void TrashInode(InodeSlot slot, std::string path);
+  // `team_id` defaults to the present owner.
+  void TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id = std::nullopt);
   void ReleaseInode(InodeSlot slot);
 
   // Returns the inode for a change that does not affect its usage.

@@ -118,6 +118,11 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
     info.set_is_directory(true);
     info.set_size(inode.GetDirectory().usage.byte_count);
     info.set_file_count(inode.GetDirectory().usage.file_count);
+    if (inode.GetRetainUntilUnixMs() != 0) {
+      const auto& trees = tables.teams[tables.inodes.LocateInode(slot).team_id].read_only_trees;
+      const auto tree = trees.find(info.file_id());
+      if (tree != trees.end()) info.set_retain_until_unix_ms(tree->second);
+    }
     if (slot == kRootSlot) FillRootTotals(tables, caller, info);
     return;
   }

@@ -9,6 +9,7 @@
 #include "metadata/namespace/resolution.h"
 #include "metadata/queries/file_info.h"
 #include "metadata/queries/tree_listing.h"
+#include "metadata/teams/key_path.h"
 #include "proto/metadata_snapshot.pb.h"
 
 namespace rackfs::metadata {
@@ -28,8 +29,9 @@ size_t EstimateEntryBytes(const Inode& inode) {
 
 class Query {
  public:
-  Query(const Tables& tables, TeamId caller, proto::QueryResponse& response)
-      : tables_(tables), caller_(caller), response_(response) {}
+  Query(const Tables& tables, TeamId caller, const std::string& key_path,
+        proto::QueryResponse& response)
+      : tables_(tables), caller_(caller), key_path_(key_path), response_(response) {}
 
   absl::Status GetFileInfo(const proto::GetFileInfo& request) {
     const absl::StatusOr<ResolvedFile> file =
@@ -130,7 +132,8 @@ class Query {
     const auto& files = tables_.inodes.GetIndexes().keyed_staging;
     auto entry = files.lower_bound({caller_, GetFirstKey(request.prefix(), request.start_after())});
     while (entry != files.end() && entry->first.first == caller_ &&
-           entry->first.second.starts_with(request.prefix()) && AddEntry(entry->second)) {
+           entry->first.second.starts_with(request.prefix()) &&
+           (!IsVisible(entry->second) || AddEntry(entry->second))) {
       ++entry;
     }
     return absl::OkStatus();
@@ -141,6 +144,7 @@ class Query {
     const auto start_slot = static_cast<InodeSlot>(request.start_after_file_id());
     for (auto entry = files.upper_bound({caller_, start_slot});
          entry != files.end() && entry->first == caller_; ++entry) {
+      if (!IsVisible(entry->second)) continue;
       const Inode& inode = tables_.inodes[entry->second];
       if (!ReserveEntry(EstimateEntryBytes(inode))) break;
       proto::UploadEntry& upload = *response_.add_uploads();
@@ -193,6 +197,10 @@ class Query {
     proto::FileReference reference;
     reference.set_file_id(file_id);
     return ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_READ);
+  }
+
+  bool IsVisible(InodeSlot staging_slot) const {
+    return key_path_.empty() || IsInodeInKeyPath(tables_, key_path_, staging_slot);
   }
 
   bool IsAvailable(const Extent& extent) const {
@@ -282,7 +290,9 @@ class Query {
 
   bool AddTeam(TeamId team_id) {
     const Team& team = tables_.teams[team_id];
-    if (!ReserveEntry(team.grants.size() * kMaxTeamNameBytes)) return false;
+    if (!ReserveEntry(team.grants.size() * kMaxTeamNameBytes +
+                      team.key_options.size() * kMaxPathBytes))
+      return false;
     proto::TeamInfo& info = *response_.add_teams();
     info.set_name(team.name);
     info.set_team_id(team_id);
@@ -300,6 +310,7 @@ class Query {
       grant.set_level(level);
     }
     info.mutable_key_ids()->Add(team.key_ids.begin(), team.key_ids.end());
+    DescribeKeys(team, *info.mutable_described_keys());
     return true;
   }
 
@@ -318,6 +329,7 @@ class Query {
 
   const Tables& tables_;
   TeamId caller_;
+  const std::string& key_path_;
   proto::QueryResponse& response_;
   uint32_t remaining_entries_ = kMaxPageEntries;
   size_t page_bytes_ = 0;
@@ -326,10 +338,11 @@ class Query {
 
 }  // namespace
 
-absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::QueryRequest& request,
-                         proto::QueryResponse& response) {
+absl::Status AnswerQuery(const Tables& tables, TeamId caller, const std::string& key_path,
+                         const proto::QueryRequest& request, proto::QueryResponse& response) {
   using Request = proto::QueryRequest;
-  Query query(tables, caller, response);
+  if (!key_path.empty()) RETURN_IF_ERROR(CheckKeyPath(tables, caller, key_path, request));
+  Query query(tables, caller, key_path, response);
   switch (request.operation_case()) {
     case Request::kGetFileInfo:
       return query.GetFileInfo(request.get_file_info());

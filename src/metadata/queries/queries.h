@@ -8,7 +8,8 @@
 namespace rackfs::metadata {
 
 // Answers a query of the authenticated `caller`. proto/master.proto describes the operations.
-absl::Status AnswerQuery(const Tables& tables, TeamId caller, const proto::QueryRequest& request,
-                         proto::QueryResponse& response);
+// `key_path` is the proto::KeyOptions::path of the caller's key.
+absl::Status AnswerQuery(const Tables& tables, TeamId caller, const std::string& key_path,
+                         const proto::QueryRequest& request, proto::QueryResponse& response);
 
 }  // namespace rackfs::metadata

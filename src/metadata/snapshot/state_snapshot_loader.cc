@@ -198,7 +198,17 @@ class Loader : public SnapshotLoader {
       }
       team.grants[grant.grantee_id()] = grant.level();
     }
-    tables_->teams.AddTeam(std::move(team));
+    for (const proto::StoredTeam::ReadOnlyTree& tree : stored.read_only_trees()) {
+      team.read_only_trees[tree.directory_id()] = tree.end_time_unix_ms();
+    }
+    const TeamId team_id = tables_->teams.AddTeam(std::move(team));
+    for (const proto::DescribedKey& key : stored.described_keys()) {
+      const Team& loaded = tables_->teams[team_id];
+      if (!loaded.key_ids.contains(key.key_id()) || loaded.key_options.contains(key.key_id())) {
+        return MakeSnapshotError("the options of a key are repeated or have no key");
+      }
+      tables_->teams.SetKeyOptions(team_id, key.key_id(), key.options());
+    }
     return absl::OkStatus();
   }
 
@@ -209,6 +219,7 @@ class Loader : public SnapshotLoader {
     }
     Session& session = tables_->sessions.AddSession(stored.session_id(), stored.team_id());
     session.is_read_only = stored.is_read_only();
+    session.restricted_key_id = stored.restricted_key_id();
     session.first_pending_sequence = stored.first_pending_sequence();
     for (const proto::StoredSession::Result& result : stored.results()) {
       if (session.results.contains(result.sequence())) {

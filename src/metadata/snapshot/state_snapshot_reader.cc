@@ -24,12 +24,19 @@ void EncodeTeam(const Team& team, proto::StoredTeam& stored) {
     grant.set_level(level);
   }
   stored.mutable_key_ids()->Add(team.key_ids.begin(), team.key_ids.end());
+  DescribeKeys(team, *stored.mutable_described_keys());
+  for (const auto& [directory_id, end_time_unix_ms] : team.read_only_trees) {
+    proto::StoredTeam::ReadOnlyTree& tree = *stored.add_read_only_trees();
+    tree.set_directory_id(directory_id);
+    tree.set_end_time_unix_ms(end_time_unix_ms);
+  }
 }
 
 void EncodeSession(SessionId session_id, const Session& session, proto::StoredSession& stored) {
   stored.set_session_id(session_id);
   stored.set_team_id(session.team_id);
   stored.set_is_read_only(session.is_read_only);
+  stored.set_restricted_key_id(session.restricted_key_id);
   stored.set_first_pending_sequence(session.first_pending_sequence);
   for (const auto& [sequence, response] : session.results) {
     proto::StoredSession::Result& result = *stored.add_results();

@@ -30,6 +30,7 @@ bool IsCleanupRequest(const Request& request) {
     case Request::kSetQuota:
     case Request::kSetGrant:
     case Request::kCreateAccessKey:
+    case Request::kCreateKeyWithOptions:
     case Request::kRevokeAccessKey:
       return true;
     case Request::kRemove:

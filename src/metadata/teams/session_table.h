@@ -19,6 +19,8 @@ struct Session {
   // Read-only keys share no session with the other keys of the team, whose results can hold new
   // keys and write tokens.
   bool is_read_only = false;
+  // If not zero, only this key can use the session. Otherwise no key with restrictions can.
+  uint64_t restricted_key_id = 0;
   uint64_t first_pending_sequence = 0;
   // Serialized MutationResponse messages by sequence.
   absl::btree_map<uint64_t, std::string> results;

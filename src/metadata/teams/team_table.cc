@@ -45,6 +45,14 @@ uint64_t GetAvailableQuantity(const Team& team, int64_t Usage::* quantity, uint6
 
 }  // namespace
 
+void DescribeKeys(const Team& team, google::protobuf::RepeatedPtrField<proto::DescribedKey>& keys) {
+  for (const auto& [key_id, options] : team.key_options) {
+    proto::DescribedKey& key = *keys.Add();
+    key.set_key_id(key_id);
+    *key.mutable_options() = options;
+  }
+}
+
 std::optional<TeamId> TeamTable::FindTeam(const std::string& name) const {
   const auto entry = ids_by_name_.find(name);
   if (entry == ids_by_name_.end()) return std::nullopt;
@@ -70,6 +78,35 @@ absl::Status TeamTable::Authenticate(const Principal& principal) const {
   return absl::UnauthenticatedError(
       absl::StrFormat("the access key is revoked or unknown: team_id=%d key_id=%d",
                       principal.team_id, principal.key_id));
+}
+
+const proto::KeyOptions& TeamTable::GetKeyOptions(const Principal& principal) const {
+  if (!principal.is_server && principal.team_id < teams_.GetSize()) {
+    const auto& options = teams_[principal.team_id].key_options;
+    if (const auto key = options.find(principal.key_id); key != options.end()) return key->second;
+  }
+  return proto::KeyOptions::default_instance();
+}
+
+void TeamTable::SetKeyOptions(TeamId team_id, uint64_t key_id, const proto::KeyOptions& options) {
+  GetMutable(team_id).key_options[key_id] = options;
+  if (options.expiry_time_unix_ms() != 0) {
+    key_expiries_.emplace(options.expiry_time_unix_ms(), team_id, key_id);
+  }
+}
+
+void TeamTable::RevokeKey(TeamId team_id, uint64_t key_id) {
+  key_expiries_.erase({GetKeyOptions({.team_id = team_id, .key_id = key_id}).expiry_time_unix_ms(),
+                       team_id, key_id});
+  GetMutable(team_id).key_options.erase(key_id);
+  GetMutable(team_id).key_ids.erase(key_id);
+}
+
+std::optional<Principal> TeamTable::FindExpiredKey(int64_t time_unix_ms) const {
+  if (key_expiries_.empty()) return std::nullopt;
+  const auto [expiry_time_unix_ms, team_id, key_id] = *key_expiries_.begin();
+  if (expiry_time_unix_ms > time_unix_ms) return std::nullopt;
+  return Principal{.team_id = team_id, .key_id = key_id};
 }
 
 bool TeamTable::HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const {
@@ -169,6 +206,7 @@ TeamId TeamTable::AddTeam(Team team) {
 }
 
 void TeamTable::RemoveTeam(TeamId team_id) {
+  while (!teams_[team_id].key_ids.empty()) RevokeKey(team_id, *teams_[team_id].key_ids.begin());
   for (const TeamId grantor_id : std::exchange(grantors_.at(team_id), {})) {
     teams_.GetMutable(grantor_id).grants.erase(team_id);
   }

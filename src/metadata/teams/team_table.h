@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -20,6 +21,10 @@ namespace rackfs::metadata {
 
 inline constexpr const char* kAdministratorTeamName = "admin";
 
+inline bool IsRestricted(const proto::KeyOptions& key) {
+  return key.forbids_purge() || !key.path().empty() || key.expiry_time_unix_ms() != 0;
+}
+
 struct Team {
   // What the quota limits.
   Usage GetActiveUsage() const { return linked_usage + staged_usage; }
@@ -32,6 +37,10 @@ struct Team {
   // By grantee.
   absl::btree_map<TeamId, proto::AccessLevel> grants;
   absl::btree_set<uint64_t> key_ids;
+  // For those of `key_ids` that have any.
+  absl::btree_map<uint64_t, proto::KeyOptions> key_options;
+  // The end of each read-only snapshot, by the id of its directory. Some may have ended.
+  absl::btree_map<FileId, int64_t> read_only_trees;
 
   // Derived from the inodes.
   Usage linked_usage;
@@ -46,6 +55,8 @@ struct StagingCharge {
 };
 
 StagingCharge GetStagingCharge(StagingRole role, const Usage& usage);
+
+void DescribeKeys(const Team& team, google::protobuf::RepeatedPtrField<proto::DescribedKey>& keys);
 
 // The teams, with their keys, grants and quotas. Ids are dense and start with the administrator.
 class TeamTable {
@@ -69,6 +80,13 @@ class TeamTable {
   absl::StatusOr<TeamId> FindAdministeredTeam(TeamId caller, const std::string& name) const;
 
   absl::Status Authenticate(const Principal& principal) const;
+
+  // Returns default options for a server, and for a key that has none or does not exist.
+  const proto::KeyOptions& GetKeyOptions(const Principal& principal) const;
+  void SetKeyOptions(TeamId team_id, uint64_t key_id, const proto::KeyOptions& options);
+  void RevokeKey(TeamId team_id, uint64_t key_id);
+  // Returns the key that has expired first, if any has by `time_unix_ms`.
+  std::optional<Principal> FindExpiredKey(int64_t time_unix_ms) const;
 
   // True if `caller` has at least `level` on the files of `owner`.
   bool HasAccess(TeamId caller, TeamId owner, proto::AccessLevel level) const;
@@ -114,6 +132,8 @@ class TeamTable {
   absl::btree_map<std::string, TeamId> ids_by_name_;
   absl::btree_map<TeamId, absl::btree_set<TeamId>> grantors_;
   int64_t entry_count_ = 0;
+  // The expiry time, team and id of the keys that have one.
+  absl::btree_set<std::tuple<int64_t, TeamId, uint64_t>> key_expiries_;
 };
 
 // Returns PermissionDenied unless `caller` is the administrator.

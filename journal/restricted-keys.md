@@ -1,0 +1,38 @@
+# Keys that cannot destroy data, and read-only snapshots
+
+Problem: the key of a restic job purged its repository beyond recovery in 25 ms. Refusing `purge` is not enough, because a write in place, a truncation, appended garbage and a move to
+another team lose the earlier file too. Only the chosen options were built.
+
+## Changes in place
+
+| Option | Assessment |
+|---|---|
+| Refuse them | Simple, but `cp` over a file and any out-of-order write fail on a mount |
+| One copy for each session and file | Ransomware on the host of a mount uses the session that wrote the backups |
+| **A copy in the trash before each write that replaces bytes** | Chosen. It shares the data, but is charged its size, so a database exhausts a quota. The write is then refused |
+
+An append keeps the earlier bytes, but not their length, and a rename or `chmod` loses other facts that a recovery needs. A copy before each would charge a file that a mount writes in n
+commits n times. A table of the files that each session is writing would be new replicated state. Sessions and versions draw from one counter, so no state is needed: the copy is omitted
+if the content is newer than the session and the file has changed in the last minute. Every change that advances that time makes a copy first, so a key cannot bring an old file into that
+window. That is why `undelete` makes one too, and why a file in the trash cannot be changed.
+
+The copy is made in one place, before the operation, and released if that fails. Hooks in the six operations would each need a second check of the quota.
+
+A recovery must take the oldest entry of a path, because an attacker writes twice. `undelete -r` took the newest, so it got `--oldest`.
+
+## Paths
+
+Access checks take a team, at about forty places. A key's path is instead checked once, on the names and ids in the request, and an operation that the check does not know is refused.
+A session of a team could be used by any of its keys, and its open chunks committed into any file. That would have let a key read outside its path, so a restricted key has its own sessions.
+
+## Expiry
+
+Queries have no logged time. The leader therefore revokes an expired key with the command that expires the trash, and every later check is that of a revocation.
+
+## Read-only snapshots
+
+A lock on every file would not stop new entries, and the lazy copy would have to carry it. The team instead has a table of its read-only directories, which a write looks up for each ancestor. A team
+without one pays nothing. The existing propagation of retention dates protects the ancestors.
+
+Such a snapshot is still charged its full size. Charging only the bytes that it alone keeps needs a count of read-only references for each range of a chunk. A count for each segment is not enough, because
+a write copies a segment of up to 128 extents, all of which would then be charged.

@@ -1,0 +1,108 @@
+#include "metadata/state_fixture.h"
+
+namespace rackfs::metadata {
+namespace {
+
+class KeyRestrictionsTest : public StateFixture {
+ protected:
+  void SetUp() override {
+    ApplyText("cluster {raise_feature_level {feature_level: 4}}");
+    AddTeam("video");
+    SelectClient("video");
+  }
+
+  // Selects a client with a new key, and then reloads the state.
+  void AddKey(const std::string& fields) {
+    SelectClient("video");
+    const proto::AccessKey key =
+        Mutate("create_key_with_options {team: 'video' " + fields + "}").value().access_key();
+    AddClient("key", {.team_id = key.team_id(), .key_id = key.key_id()});
+    ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  }
+
+  void AppendToFile() { ASSERT_OK(CommitData("file {path: '/video/file'} record_append {}", 1)); }
+  size_t CountTrashEntries() { return ListTrashPaths("/video").size(); }
+};
+
+TEST_F(KeyRestrictionsTest, AppendsShareACopyUntilTheyPauseForAMinute) {
+  ASSERT_OK(PutFile("/video/file", 10));
+  AddKey("options {forbids_purge: true}");
+  for (int count = 0; count < 3; ++count) {
+    AppendToFile();
+    AdvanceTime(59'000);
+  }
+  EXPECT_EQ(CountTrashEntries(), 1);
+  AdvanceTime(2000);
+  AppendToFile();
+  EXPECT_EQ(CountTrashEntries(), 2);
+}
+
+TEST_F(KeyRestrictionsTest, UndeletionLeavesACopyInTheTrash) {
+  AddKey("options {forbids_purge: true}");
+  const FileId file_id = PutFile("/video/file", 10)->file_id();
+  ASSERT_OK(Mutate("remove {path: '/video/file'}"));
+  EXPECT_THAT(
+      Mutate(StrFormat("truncate {file {file_id: %d allows_deleted: true} size: 20}", file_id)),
+      HasCode(StatusCode::kPermissionDenied));
+
+  EXPECT_EQ(Mutate("undelete {path: '/video/file'}")->file().file_id(), file_id);
+  EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(KeyRestrictionsTest, SessionOfARestrictedKeyIsNotShared) {
+  const SessionId owner_session_id = GetClient().session_id;
+  AddKey("options {path: '/video/a'}");
+  const SessionId key_session_id = GetClient().session_id;
+  const auto use_session = [&](SessionId session_id) {
+    return Mutate(StrFormat("session_id: %d create_directory {path: '/video/a'}", session_id));
+  };
+  EXPECT_THAT(use_session(owner_session_id), HasReason(ErrorReason::kSessionExpired));
+  AddKey("options {path: '/video/b'}");
+  EXPECT_THAT(use_session(key_session_id), HasReason(ErrorReason::kSessionExpired));
+}
+
+TEST_F(KeyRestrictionsTest, PathAppliesToIdsAndStagingKeys) {
+  const FileId file_id = PutFile("/video/b/file", 10)->file_id();
+  const FileId staging_id = StageFile("/video/b/staged", 10, "name");
+  AddKey("options {path: '/video/a'}");
+
+  for (const FileId id : {file_id, staging_id}) {
+    EXPECT_THAT(LookUpFileId(id), HasCode(StatusCode::kPermissionDenied));
+  }
+  for (const std::string& request :
+       {StrFormat("discard_staging_files {file_ids: %d}", staging_id),
+        StrFormat("publish_staging_file {file_id: %d target {path: '/video/a'}}", staging_id),
+        StrFormat("concatenate {sources {resolved_path {file_id: %d}} target {path: '/video/a'}}",
+                  file_id),
+        std::string("create_staging_file {key: 'name' target {path: '/video/a'}}")}) {
+    EXPECT_THAT(Mutate(request), HasCode(StatusCode::kPermissionDenied)) << request;
+  }
+  EXPECT_THAT(QueryNames("list_staging_files {}"), IsEmpty());
+}
+
+TEST_F(KeyRestrictionsTest, MaintenanceRevokesAnExpiredKey) {
+  AddKey("lifetime_ms: 1000");
+  AdvanceTime(999);
+  FinishMaintenance();
+  EXPECT_OK(GetFileInfo("/video"));
+  AdvanceTime(1);
+  FinishMaintenance();
+  EXPECT_THAT(GetFileInfo("/video"), HasCode(StatusCode::kUnauthenticated));
+}
+
+TEST_F(KeyRestrictionsTest, ReadOnlySnapshotSurvivesAReloadAndCoversIds) {
+  ASSERT_OK(PutFile("/video/live/file", 10));
+  ASSERT_OK(
+      Mutate("create_snapshot {source: '/video/live' destination: '/video/copy' "
+             "read_only_duration_ms: 5}"));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  const std::string truncation =
+      StrFormat("truncate {file {file_id: %d}}", GetFileInfo("/video/copy/file")->file_id());
+  AdvanceTime(4);
+  EXPECT_THAT(Mutate(truncation), HasReason(ErrorReason::kRetentionLocked));
+  AdvanceTime(1);
+  EXPECT_OK(Mutate(truncation));
+}
+
+}  // namespace
+}  // namespace rackfs::metadata

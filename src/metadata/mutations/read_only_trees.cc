@@ -1,0 +1,63 @@
+// What Mutation does for read-only snapshots.
+#include <algorithm>
+
+#include <absl/time/time.h>
+
+#include "common/status.h"
+#include "metadata/mutations/mutation.h"
+#include "metadata/teams/key_path.h"
+
+namespace rackfs::metadata {
+namespace {
+
+// For each team. Decides the results of logged commands.
+constexpr ptrdiff_t kMaxReadOnlyTreeCount = 4096;
+
+}  // namespace
+
+bool Mutation::IsReadOnlyTree(InodeSlot slot, TeamId team_id) const {
+  const auto& trees = tables_.teams[team_id].read_only_trees;
+  const auto tree = trees.find(tables_.inodes.GetFileId(slot));
+  return tree != trees.end() && tree->second > tree_.GetTimeUnixMs();
+}
+
+absl::Status Mutation::CheckNotReadOnly(InodeSlot slot, TeamId team_id) const {
+  if (tables_.teams[team_id].read_only_trees.empty()) return absl::OkStatus();
+  for (; slot != kRootSlot; slot = tables_.inodes[slot].parent) {
+    if (!IsReadOnlyTree(slot, team_id)) continue;
+    const absl::Time end_time = absl::FromUnixMillis(tables_.inodes[slot].GetRetainUntilUnixMs());
+    return WithReason(absl::PermissionDeniedError(absl::StrFormat(
+                          "%s is a read-only snapshot until %s", GetInodePath(tables_, slot),
+                          absl::FormatTime(end_time, absl::UTCTimeZone()))),
+                      ErrorReason::kRetentionLocked);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CheckReadOnlyTreeCount(TeamId team_id) const {
+  const auto& trees = tables_.teams[team_id].read_only_trees;
+  const ptrdiff_t count = std::count_if(trees.begin(), trees.end(), [&](const auto& tree) {
+    return tree.second > tree_.GetTimeUnixMs();
+  });
+  if (count < kMaxReadOnlyTreeCount) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("team %s has reached its limit of %d read-only snapshots",
+                      tables_.teams[team_id].name, kMaxReadOnlyTreeCount));
+}
+
+void Mutation::MakeReadOnly(InodeSlot slot, TeamId team_id, int64_t end_time_unix_ms) {
+  // The link passes this time to the ancestors, which then cannot be removed or moved either.
+  tables_.inodes.GetMutable(slot).SetField(&RareInodeFields::retain_until_unix_ms,
+                                           end_time_unix_ms);
+  if (!tables_.inodes[slot].IsDirectory()) return;
+  auto& trees = tables_.teams.GetMutable(team_id).read_only_trees;
+  absl::erase_if(trees, [&](const auto& tree) { return tree.second <= tree_.GetTimeUnixMs(); });
+  trees[tables_.inodes.GetFileId(slot)] = end_time_unix_ms;
+}
+
+void Mutation::EndReadOnlyTree(InodeSlot slot, TeamId team_id) {
+  tables_.teams.GetMutable(team_id).read_only_trees.erase(tables_.inodes.GetFileId(slot));
+  tree_.ModifyInode(slot).SetField(&RareInodeFields::retain_until_unix_ms, 0);
+}
+
+}  // namespace rackfs::metadata
