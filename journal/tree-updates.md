@@ -36,3 +36,9 @@ Only the chosen options were built.
   It starts after the upload, so their times add up. Other uploads hash the bytes that they send.
 
 [Mirroring](mirroring.md) explains how a digest is bound to the content.
+
+## Local listings
+
+`perf` showed that three quarters of the main thread of `put -r --update` on an unchanged tree were `statx` and `getdents`. The listings that the comparison requests ahead now run on eight threads.
+With 200,000 files in memory, on a busy machine and so only as a diagnosis, alternating runs took 0.50, 0.49 and 0.51 s before, 0.39, 0.30 and 0.32 s after, and `rsync -a` 0.97, 0.98 and 0.85 s.
+An earlier run with 100,000 files had `rsync` ahead of the old code, 0.41 s against 0.47. One flat directory gains nothing.

@@ -34,6 +34,7 @@ void CopyForHold(Tables& tables, FileTree& tree, InodeSlot slot, FileId director
   const FileContent& file = tables.inodes[slot].GetFile();
   if (!tables.teams.HasAccess(holder, tables.inodes.LocateInode(slot).team_id,
                               proto::ACCESS_LEVEL_READ) ||
+      file.extents.segments.GetCount() > kMaxImplicitCopySegments ||
       !HasRoomForCopy(tables, holder, session_id, file.extents.GetSize())) {
     return;
   }

@@ -17,6 +17,10 @@ namespace rackfs::metadata {
 class FileTree;
 struct Tables;
 
+// Bounds the work of a copy that a write causes, of which one batch can have thousands. Decides the
+// results of logged commands.
+inline constexpr size_t kMaxImplicitCopySegments = 1024;
+
 struct TreeTracking {
   // Bounds the copies that one write makes. Decides the results of logged commands.
   static constexpr size_t kMaxHoldCount = 1024;

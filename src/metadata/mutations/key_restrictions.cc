@@ -59,6 +59,12 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, const proto::KeyOp
   RETURN_IF_ERROR(CheckNoPurge(request));
   ASSIGN_OR_RETURN(const std::optional<InodeSlot> slot, FindEndangeredFile(request));
   if (!slot) return Execute(request);
+  if (const size_t segment_count = tables_.inodes[*slot].GetFile().extents.segments.GetCount();
+      segment_count > kMaxImplicitCopySegments) {
+    return MakePurgeError(absl::StrFormat(
+        "change a file with this many extents: segment_count=%d max_segment_count=%d",
+        segment_count, kMaxImplicitCopySegments));
+  }
   // The copy precedes the operation, whose own check of the quota then includes it.
   const TeamId team_id = tables_.inodes.LocateInode(*slot).team_id;
   RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {}, tables_.inodes[*slot].GetUsage()));

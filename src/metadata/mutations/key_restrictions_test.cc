@@ -1,3 +1,4 @@
+#include "metadata/changes/tree_tracking.h"
 #include "metadata/state_fixture.h"
 
 namespace rackfs::metadata {
@@ -47,6 +48,19 @@ TEST_F(KeyRestrictionsTest, UndeletionLeavesACopyInTheTrash) {
 
   EXPECT_EQ(Mutate("undelete {path: '/video/file'}")->file().file_id(), file_id);
   EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(KeyRestrictionsTest, RefusesAChangeWhoseCopyWouldBeUnbounded) {
+  ASSERT_OK(CommitData("create {path: '/video/file'}", 1, /*extent_count=*/kMaxSegmentExtents));
+  for (size_t count = 1; count <= kMaxImplicitCopySegments; count *= 2) {
+    ASSERT_OK(
+        Mutate("concatenate {sources {file {path: '/video/file'}} sources {file {path: "
+               "'/video/file'}} target {path: '/video/file' overwrite: true}}"));
+  }
+  AddKey("options {forbids_purge: true}");
+  EXPECT_THAT(Mutate("truncate {file {path: '/video/file'}}"),
+              HasCode(StatusCode::kPermissionDenied));
+  EXPECT_OK(Mutate("remove {path: '/video/file'}"));
 }
 
 TEST_F(KeyRestrictionsTest, SessionOfARestrictedKeyIsNotShared) {
