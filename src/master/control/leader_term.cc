@@ -118,6 +118,8 @@ void LeaderTerm::AppendUnreachableDisks(DiskList& disks) {
 void LeaderTerm::FillStatus(const proto::GetClusterStatusRequest& request,
                             proto::ClusterStatus& status) const {
   FillServerStatus(context_, monitor_, request, status);
+  // A client takes only the servers from a later page.
+  if (request.first_server_index() > 0) return;
   FillRedundancyStatus(status);
   FillActivityStatus(status);
   blocked_deletions_.FillStatus(status);

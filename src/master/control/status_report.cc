@@ -16,8 +16,8 @@ constexpr const char* kReleaseWithoutVersionReport = "0.1.0";
 
 constexpr size_t kMaxFaultsPerState = 1000;
 
-// A page ends with the server that reaches this size, well below kMaxFrameHeaderBytes.
-constexpr size_t kServerPageBytes = kMiB;
+// A page ends with the server that reaches this size, which takes the event loop about 1 ms.
+constexpr size_t kServerPageBytes = 128 * kKiB;
 
 void CountServer(bool is_dead, bool is_live, proto::ServerCounts& counts) {
   if (is_dead) {
@@ -36,9 +36,10 @@ void AddSpace(const DiskView& view, Totals& totals) {
 }
 
 // A disk that was registered a moment ago may not be in the catalog.
-DiskView GetDiskView(const LeaderContext& context, DiskIndex disk) {
+const DiskView& GetDiskView(const LeaderContext& context, DiskIndex disk) {
+  static const DiskView kUnknownView;
   return disk < context.GetCatalog().GetDiskCount() ? context.GetCatalog().GetDisk(disk)
-                                                    : DiskView();
+                                                    : kUnknownView;
 }
 
 // The disks of an unreliable server are evacuated even while they work.
@@ -79,7 +80,7 @@ void DescribeServer(const LeaderContext& context, const ServerMonitor& monitor, 
   }
   for (const DiskIndex disk_index : server.disks) {
     const DiskRecord& disk = context.GetServers().GetDisk(disk_index);
-    const DiskView view = GetDiskView(context, disk_index);
+    const DiskView& view = GetDiskView(context, disk_index);
     const size_t replica_count = context.GetChunks().GetInventory(disk_index).slots.size();
     proto::ClusterStatus::Disk& disk_entry = *entry.add_disks();
     disk_entry.set_disk_id(disk.disk_id);
@@ -134,7 +135,7 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
     // A failed disk shares its path with the records of its predecessors.
     std::set<std::string_view> faulty_paths;
     for (const DiskIndex disk : server.disks) {
-      const DiskView view = GetDiskView(context, disk);
+      const DiskView& view = GetDiskView(context, disk);
       if (!IsDiskFaulty(servers, disk, view)) continue;
       if (!faulty_paths.insert(servers.GetDisk(disk).path).second) continue;
       status.set_faulty_disks(status.faulty_disks() + 1);
@@ -204,6 +205,7 @@ void PublishFaultMetrics(const proto::ClusterStatus& status) {
 
 void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor,
                       const proto::GetClusterStatusRequest& request, proto::ClusterStatus& status) {
+  if (request.first_server_index() > 0) return ListServers(context, monitor, request, status);
   const ServerTable& servers = context.GetServers();
   std::vector<proto::ClusterStatus::Rack*> racks(servers.GetRackCount());
   uint64_t pending_deletion_count = 0;
@@ -227,7 +229,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
       pending_deletion_count += context.GetState().GetPendingDeletions(disk).size();
       if (!servers.GetDisk(disk).is_draining) rack->set_is_draining(false);
       if (!monitor.IsLive(index)) continue;
-      const DiskView view = GetDiskView(context, disk);
+      const DiskView& view = GetDiskView(context, disk);
       AddSpace(view, status);
       AddSpace(view, *rack);
       if (view.IsWritable() && view.capacity_bytes > 0) rack->set_is_writable(true);

@@ -57,13 +57,15 @@ Scrubber::Scrubber(LeaderContext& context, ReplicaChecker& checker, const Bandwi
       checker_(checker),
       budget_(budget),
       repair_queue_(repair_queue),
-      queue_(context, GetMaxBatchCount(), [this](DiskIndex disk) { return ScrubDisk(disk); }) {}
+      queue_(context, GetMaxBatchCount(), [this](DiskIndex disk) { return PollDisk(disk); }) {}
 
 void Scrubber::AddDisk(DiskIndex disk) {
   while (disks_.size() <= disk) {
     queue_.Schedule(disks_.size(),
                     Duration(context_.runtime.GetRandomBelow(GetPollInterval().count())));
     disks_.push_back(LoadHistory(disks_.size()));
+    oldest_unix_ms_.emplace_back();
+    UpdateOldestTime(disks_.size() - 1);
     queue_.SetMaxRunningCount(GetMaxBatchCount());
   }
 }
@@ -87,19 +89,36 @@ void Scrubber::RecordBadReplica(DiskIndex disk, ChunkId chunk_id) {
 Duration Scrubber::GetOldestUnverifiedAge() const {
   const int64_t now_ms = context_.liveness.GetClusterTimeMs();
   int64_t oldest_ms = now_ms;
-  for (DiskIndex disk = 0; disk < disks_.size(); ++disk) {
-    const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(disk).slots;
-    if (slots.empty() || !context_.GetServers().IsDiskAvailable(disk)) continue;
-    const DiskProgress& progress = disks_[disk];
-    // The replica that is visited next has waited longest.
-    auto slot = slots.lower_bound(GetNextSlot(progress.cursor));
-    if (slot == slots.end()) slot = slots.begin();
-    oldest_ms = std::min(oldest_ms, progress.history.GetVerificationUnixMs(*slot));
-    for (const auto& [chunk_id, replica] : progress.unverified_replicas) {
-      oldest_ms = std::min(oldest_ms, replica.verification_unix_ms);
+  for (DiskIndex disk = 0; disk < oldest_unix_ms_.size(); ++disk) {
+    if (oldest_unix_ms_[disk] < oldest_ms && context_.GetServers().IsDiskAvailable(disk) &&
+        !context_.GetChunks().GetInventory(disk).slots.empty()) {
+      oldest_ms = oldest_unix_ms_[disk];
     }
   }
   return (now_ms - oldest_ms) * 1ms;
+}
+
+void Scrubber::UpdateOldestTime(DiskIndex disk) {
+  const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetInventory(disk).slots;
+  const DiskProgress& progress = disks_[disk];
+  // The replica that is visited next has waited longest.
+  ChunkSlot next_slot = GetNextSlot(progress.cursor);
+  if (!slots.empty()) {
+    const auto slot = slots.lower_bound(next_slot);
+    next_slot = slot == slots.end() ? *slots.begin() : *slot;
+  }
+  int64_t oldest_ms = progress.history.GetVerificationUnixMs(next_slot);
+  for (const auto& [chunk_id, replica] : progress.unverified_replicas) {
+    oldest_ms = std::min(oldest_ms, replica.verification_unix_ms);
+  }
+  oldest_unix_ms_[disk] = oldest_ms;
+}
+
+Task<absl::Status> Scrubber::PollDisk(DiskIndex disk) {
+  UpdateOldestTime(disk);
+  const absl::Status status = co_await ScrubDisk(disk);
+  if (context_.IsActive()) UpdateOldestTime(disk);
+  co_return status;
 }
 
 Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {

@@ -73,6 +73,8 @@ class Scrubber {
     bool is_pass_complete = false;
   };
 
+  void UpdateOldestTime(DiskIndex disk);
+  Task<absl::Status> PollDisk(DiskIndex disk);
   Task<absl::Status> ScrubDisk(DiskIndex disk);
   Task<> VerifyUrgentReplicas(DiskIndex disk);
   Task<absl::Status> VerifyUrgentReplica(DiskIndex disk, ChunkId chunk_id);
@@ -110,6 +112,8 @@ class Scrubber {
   const BandwidthBudget& budget_;
   const RepairQueue& repair_queue_;
   std::vector<DiskProgress> disks_;
+  // For each disk, as of its last poll: every replica has been written or verified since this time.
+  std::vector<int64_t> oldest_unix_ms_;
   const TimePoint start_time_ = context_.GetTime();
   uint64_t bad_replica_count_ = 0;
   WorkQueue<DiskIndex> queue_;

@@ -74,7 +74,7 @@ std::shared_ptr<const proto::Heartbeat> LivenessMonitor::GetHeartbeat(
 }
 
 bool LivenessMonitor::IsDiskUnhealthy(ServerIndex server_index, DiskId disk_id) const {
-  if (server_index >= arrivals_.size() || arrivals_[server_index].heartbeat == nullptr)
+  if (server_index >= has_unhealthy_disk_.size() || !has_unhealthy_disk_[server_index])
     return false;
   return std::ranges::any_of(arrivals_[server_index].heartbeat->disks(),
                              [&](const proto::DiskHealth& disk) {
@@ -193,6 +193,7 @@ Task<> LivenessMonitor::CollectArrivals() {
   arrivals_.resize(context_.GetClusterState().GetServers().GetServerCount(),
                    {.listening_time = arrivals.listening_time});
   outage_balances_.resize(arrivals_.size());
+  has_unhealthy_disk_.resize(arrivals_.size());
   for (auto& [name, arrival] : std::exchange(unregistered_arrivals_, {})) {
     StoreArrival(std::move(arrival));
   }
@@ -221,6 +222,8 @@ void LivenessMonitor::StoreArrival(HeartbeatReceiver::Arrival arrival) {
   if (index && *index < arrivals_.size()) {
     server_index = *index;
     AccountInterval(*index, arrival);
+    has_unhealthy_disk_[*index] =
+        std::ranges::any_of(arrival.heartbeat->disks(), &proto::DiskHealth::is_unhealthy);
     arrivals_[*index] = std::move(arrival);
   } else if (listening_time_ - arrival.listening_time < kMaxUnregisteredAge) {
     unregistered_arrivals_[name] = arrival;

@@ -166,8 +166,10 @@ class LivenessMonitor {
   // The last refresh with recent views of a majority, and `listening_time_` at the last isolation.
   TimePoint majority_contact_time_;
   Duration isolation_listening_time_{};
-  // These three are indexed by ServerIndex.
+  // These four are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
+  // Spares each lookup of a replica the scan of a heartbeat.
+  std::vector<bool> has_unhealthy_disk_;
   std::vector<Duration> majority_silences_;
   // Ended outages, of at most one dead timeout each, minus the uptime. At most two dead timeouts.
   std::vector<Duration> outage_balances_;
