@@ -41,7 +41,9 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     assert_complete_without_errors(scenarios.run_registration())
     listing = scenarios.run_listing()
     assert_complete_without_errors(listing)
-    assert listing["listed_replicas"] >= replica_count - SHAPE.get_server_count()
+    assert listing["listed_replicas"] <= replica_count / 10
+    scrub_status = scenarios.cluster.get_status()["scrub"]
+    assert scrub_status["damaged_replicas_found"] == SHAPE.get_server_count()
     for run_scenario in (scenarios.run_snapshot, scenarios.run_failover, scenarios.run_new_master,
                          scenarios.run_rack_loss):
         assert_complete_without_errors(run_scenario())

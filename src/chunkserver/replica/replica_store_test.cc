@@ -1,5 +1,6 @@
 #include "chunkserver/testing.h"
 #include "common/replica_digest.h"
+#include "protocol/inventory_ranges.h"
 
 namespace rackfs {
 namespace {
@@ -348,6 +349,21 @@ TEST_F(InventoryTest, TransientErrorsDeleteNothingAndRaiseNoAlarm) {
     EXPECT_TRUE(HasContent(first_, chunk));
     EXPECT_TRUE(HasContent(first_, open_chunk));
   }
+}
+
+TEST_F(InventoryTest, SlotRangeDiffersOnceItsReplicaIsLost) {
+  const TestChunk chunk = WriteSealedChunk({&first_}, 1000);
+  const auto count_differing_ranges = [&] {
+    auto request = MakeCommand<proto::CompareSlotRangesRequest>(first_);
+    request.add_last_slots(UINT32_MAX);
+    request.add_digests(HashSlot(chunk.id >> 32));
+    const auto reply = Await(Call(kCompareSlotRangesMethod, first_, request));
+    return reply.value().header.differing_range_indexes_size();
+  };
+  EXPECT_EQ(count_differing_ranges(), 0);
+  ASSERT_OK(first_.disk->RemoveFile(first_.FindReplicaPath(chunk)));
+  RestartNode(first_);
+  EXPECT_EQ(count_differing_ranges(), 1);
 }
 
 TEST_F(InventoryTest, FindingIsRepeatedUntilAcknowledgedForThisBoot) {

@@ -13,6 +13,7 @@
 #include "chunkserver/replica/replica_sealer.h"
 #include "common/error_proto.h"
 #include "protocol/chunkserver_methods.h"
+#include "protocol/inventory_ranges.h"
 
 namespace rackfs {
 namespace {
@@ -175,6 +176,17 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
   }
   reply.header.set_boot_id(server.boot_id);
   co_return reply;
+}
+
+Reply<proto::CompareSlotRangesResponse> CompareDiskRanges(
+    ServerContext& server, RequestContext /*context*/,
+    Message<proto::CompareSlotRangesRequest> request) {
+  CO_RETURN_IF_ERROR(server.fence.AcceptStamp(request.header.stamp()));
+  CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.header.disk_id()));
+  CO_ASSIGN_OR_RETURN(proto::CompareSlotRangesResponse response,
+                      CompareSlotRanges(request.header, std::bind_front(&ReplicaStore::ListReplicas,
+                                                                        &disk->store)));
+  co_return Message{std::move(response)};
 }
 
 Reply<proto::CollectFindingsResponse> CollectFindings(
@@ -340,6 +352,7 @@ void RegisterLeaderHandlers(ServerContext& server, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kGetRegistrationMethod, bind_server(GetRegistration));
   rpc_server.RegisterHandler(kRenewDiskIdMethod, bind_server(RenewDiskId));
   rpc_server.RegisterHandler(kListReplicasMethod, bind_server(ListReplicas));
+  rpc_server.RegisterHandler(kCompareSlotRangesMethod, bind_server(CompareDiskRanges));
   rpc_server.RegisterHandler(kCollectFindingsMethod, bind_server(CollectFindings));
   rpc_server.RegisterHandler(kAssembleReplicaMethod, WithReplyMargin(server, AssembleReplica));
   rpc_server.RegisterHandler(kComputeStripeMethod, WithReplyMargin(server, ComputeStripe));

@@ -6,11 +6,16 @@
 #include "common/replica_digest.h"
 #include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
+#include "protocol/inventory_ranges.h"
 
 namespace rackfs {
 namespace {
 
 constexpr uint32_t kPageSize = 4096;
+// Leaves room for replicas that the chunk table does not list.
+constexpr uint32_t kRangePageSize = kReplicasPerRange + kReplicasPerRange / 8;
+// Each range costs a request. If more of them differ, the whole listing is cheaper.
+constexpr size_t kMaxRangesPerPage = 4;
 constexpr int kReplicasPerStep = 256;
 constexpr size_t kMaxBatchSize = 256;
 constexpr Duration kMaxAuditInterval = 6h;
@@ -101,18 +106,39 @@ Task<> InventoryReconciler::ReconcileMatchingDisk(DiskIndex disk, Baseline basel
 
 Task<absl::Status> InventoryReconciler::ReconcileDisk(DiskIndex disk) {
   if (!context_.CheckCallable(disk).ok()) co_return absl::OkStatus();
-  const ServerIndex server = context_.GetServers().GetDisk(disk).server_index;
-  const Baseline baseline = GetBaseline(server);
+  const Baseline baseline = GetBaseline(context_.GetServers().GetDisk(disk).server_index);
+  CO_ASSIGN_OR_RETURN(bool is_equal, co_await CompareDigest(disk));
+  if (!is_equal) {
+    // The ranges are only a hint: the digest decides whether they have covered all differences.
+    CO_ASSIGN_OR_RETURN(const bool has_listed_ranges, co_await CompareDifferingRanges(disk));
+    if (has_listed_ranges) {
+      CO_ASSIGN_OR_RETURN(is_equal, co_await CompareDigest(disk));
+    }
+  }
+  if (!is_equal) CO_RETURN_IF_ERROR(co_await CompareListing(disk, SlotRange(), kPageSize));
+  co_return co_await MarkReconciled(disk, baseline);
+}
+
+Task<absl::StatusOr<bool>> InventoryReconciler::CompareDigest(DiskIndex disk) {
   CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
-                      co_await FetchDigests(server));
+                      co_await FetchDigests(context_.GetServers().GetDisk(disk).server_index));
   const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
   if (report == nullptr) co_return absl::AbortedError("the server no longer reports the disk");
-  if (MatchesDigest(disk, *report)) {
-    CO_RETURN_IF_ERROR(co_await CompareUnsealedReplicas(disk, *report));
-  } else {
-    CO_RETURN_IF_ERROR(co_await CompareListing(disk));
+  if (!MatchesDigest(disk, *report)) co_return false;
+  CO_RETURN_IF_ERROR(co_await CompareUnsealedReplicas(disk, *report));
+  co_return true;
+}
+
+Task<absl::StatusOr<bool>> InventoryReconciler::CompareDifferingRanges(DiskIndex disk) {
+  const size_t page_count = context_.GetChunks().GetInventory(disk).slots.size() / kPageSize;
+  if (page_count == 0 || !context_.GetState().HasFeatureLevel(kFeatureLevel4)) co_return false;
+  CO_ASSIGN_OR_RETURN(const std::vector<SlotRange> ranges,
+                      co_await FindDifferingRanges(context_, disk, page_mutex_));
+  if (ranges.empty() || ranges.size() > kMaxRangesPerPage * page_count) co_return false;
+  for (const SlotRange& range : ranges) {
+    CO_RETURN_IF_ERROR(co_await CompareListing(disk, range, kRangePageSize));
   }
-  co_return co_await MarkReconciled(disk, baseline);
+  co_return true;
 }
 
 InventoryReconciler::Baseline InventoryReconciler::GetBaseline(ServerIndex server) const {
@@ -179,10 +205,12 @@ bool InventoryReconciler::MatchesDigest(DiskIndex disk,
   return expected_digest == report.digest();
 }
 
-Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
+Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk, SlotRange range,
+                                                       uint32_t page_size) {
   proto::ListReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(disk));
-  request.set_limit(kPageSize);
+  request.set_start_after_chunk_id(GetListingStart(range.first_slot));
+  request.set_limit(page_size);
   while (true) {
     CO_ASSIGN_OR_RETURN(const proto::ListReplicasResponse page,
                         co_await context_.CallServerOfDisk(kListReplicasMethod, disk, request));
@@ -191,8 +219,11 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
         (page.has_more() && page.chunk_ids().empty())) {
       co_return absl::AbortedError("the listing is malformed or belongs to another boot");
     }
-    Semaphore::Permit permit = co_await page_mutex_.Acquire();
-    if (!co_await context_.EndSlice()) co_return absl::CancelledError();
+    Semaphore::Permit permit;
+    if (page_size > kRangePageSize) {
+      permit = co_await page_mutex_.Acquire();
+      if (!co_await context_.EndSlice()) co_return absl::CancelledError();
+    }
     Differences differences;
     int index = 0;
     do {
@@ -204,7 +235,9 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk) {
     CO_RETURN_IF_ERROR(context_.CheckActive());
     permit.reset();
     CO_RETURN_IF_ERROR(co_await ResolveDifferences(disk, std::move(differences)));
-    if (!page.has_more()) co_return absl::OkStatus();
+    if (!page.has_more() || GetChunkSlot(*page.chunk_ids().rbegin()) > range.last_slot) {
+      co_return absl::OkStatus();
+    }
     request.set_start_after_chunk_id(*page.chunk_ids().rbegin());
   }
 }

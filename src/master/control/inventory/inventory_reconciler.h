@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "master/control/inventory/range_search.h"
 #include "master/control/inventory/replica_checker.h"
 #include "master/control/liveness/rollback_detector.h"
 #include "master/control/work_queue.h"
@@ -46,12 +47,16 @@ class InventoryReconciler {
   Task<absl::Status> ReconcileServer(ServerIndex server);
   Task<> ReconcileMatchingDisk(DiskIndex disk, Baseline baseline, proto::DiskRegistration report);
   Task<absl::Status> ReconcileDisk(DiskIndex disk);
+  // Fetches the digest. If it matches, compares the unsealed replicas and returns true.
+  Task<absl::StatusOr<bool>> CompareDigest(DiskIndex disk);
   Baseline GetBaseline(ServerIndex server) const;
   Task<absl::StatusOr<proto::GetRegistrationResponse>> FetchDigests(ServerIndex server);
   Task<absl::Status> CompareUnsealedReplicas(DiskIndex disk, proto::DiskRegistration report);
   Task<absl::Status> MarkReconciled(DiskIndex disk, Baseline baseline);
   bool MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report) const;
-  Task<absl::Status> CompareListing(DiskIndex disk);
+  // Lists the ranges of a large disk whose slots differ. Returns false if that is not worthwhile.
+  Task<absl::StatusOr<bool>> CompareDifferingRanges(DiskIndex disk);
+  Task<absl::Status> CompareListing(DiskIndex disk, SlotRange range, uint32_t page_size);
   // Compares the entries of `page` from `start_index` up to `end_index`, which it excludes.
   void CompareRange(DiskIndex disk, ChunkId start_after_chunk_id,
                     const proto::ListReplicasResponse& page, int start_index, int end_index,
