@@ -76,6 +76,8 @@ void RunBenchmark(const Options& options) {
                                           .disks_per_chunkserver = options.disks_per_server,
                                           .use_encryption = false,
                                           .master = MasterSettings()};
+  cluster_options.chunkserver.cache_bytes = 0;
+  cluster_options.master.enable_parity = false;
   cluster_options.master.control.dead_timeout = 20s;
   cluster_options.master.control.scrub_min_rate = 21'000'000;
   cluster_options.bandwidth.host_bandwidth = options.link_mbit * kMegabit;

@@ -11,7 +11,9 @@ namespace {
 
 // A read is pending on all of its replicas, but occupies only one.
 constexpr RequestBacklog::Options kReadOptions = {.base_count = 8, .target_delay = 200ms};
-constexpr RequestBacklog::Options kWriteOptions = {.base_count = 4, .target_delay = 400ms};
+// A disk has few pending writes, so their number varies more.
+constexpr RequestBacklog::Options kWriteOptions = {
+    .base_count = 4, .target_delay = 400ms, .first_refusal_factor = 1.75};
 
 // A disk is congested for kCongestionDuration after it has had this queue, or a busy link.
 constexpr Duration kMinCongestedWait = 100ms;

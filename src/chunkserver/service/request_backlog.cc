@@ -16,7 +16,7 @@ bool RequestBacklog::TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t req
   if (!is_congested || static_cast<double>(request_count_) < ComputeLimit(now)) {
     excess_start_time_ = now;
   } else if (ShouldRefuse(now, team_id)) {
-    refusal_end_time_ = now + options_.refusal_duration;
+    last_refusal_time_ = now;
     return false;
   }
   TeamRequests& requests = teams_[team_id];
@@ -37,14 +37,18 @@ void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t requ
 }
 
 double RequestBacklog::ComputeLimit(TimePoint now) const {
-  return options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
+  const double limit =
+      options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
+  return now < last_refusal_time_ + options_.overload_memory
+             ? limit
+             : options_.first_refusal_factor * limit;
 }
 
 bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
   double factor = options_.max_excess_factor;
   const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration &&
                              late_request_time_ > excess_start_time_;
-  if (now < refusal_end_time_ || is_persistent) {
+  if (now < last_refusal_time_ + options_.refusal_duration || is_persistent) {
     factor = 1;
   } else if (recent_arrivals_.GetValue(now) >=
              options_.flood_factor * recent_completions_.GetValue(now)) {

@@ -30,6 +30,10 @@ class RequestBacklog {
     Duration max_excess_duration = 3s;
     double max_excess_factor = 3;
     double flood_factor = 2;
+    // Multiplies the limit in those three conditions, unless the last refusal is more recent than
+    // `overload_memory`.
+    Duration overload_memory = 30s;
+    double first_refusal_factor = 1;
     // The limit then applies until this long after the last refusal.
     Duration refusal_duration = 2s;
     // A request that is not released within this time no longer counts.
@@ -67,7 +71,7 @@ class RequestBacklog {
   TimePoint excess_start_time_;
   // The last time at which a pending request was older than `max_latency`.
   TimePoint late_request_time_ = TimePoint::min();
-  TimePoint refusal_end_time_ = TimePoint::min();
+  TimePoint last_refusal_time_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
 };
 

@@ -51,6 +51,21 @@ TEST_F(RequestBacklogTest, PersistentExcessOfTimelyRequestsIsNotRefused) {
   }
 }
 
+TEST(RequestBacklogOptionsTest, FirstRefusalFactorAppliesOnlyWithoutARecentOverload) {
+  RequestBacklog backlog({.base_count = 10, .first_refusal_factor = 2});
+  TimePoint now;
+  const auto count_admissions = [&] {
+    uint64_t count = 0;
+    while (backlog.TryAdmitRequest(now, 1, count, /*is_congested=*/true)) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_admissions(), 40);
+  now += 10s;
+  EXPECT_EQ(count_admissions(), 20);
+  now += 30s;
+  EXPECT_EQ(count_admissions(), 40);
+}
+
 TEST_F(RequestBacklogTest, LimitGrowsWithTheCompletionRate) {
   OfferRequests(1, 100);
   ReleaseRequests(1, /*has_run=*/true);
