@@ -52,3 +52,19 @@ Counting twice the fair number of each other team's requests refused 32% of the 
 
 The onset of a flood looks like a burst. The backlog limit then kept the client below that depth, so it stayed exempt and uncounted, and in `bench overload write` the other team
 got 20% instead of half. A refusal by the backlog limit now ends a burst.
+
+## Real processes
+
+One run on an idle machine, in steps of 15 s during a repair (`run.py --scenario overload --file-mib 512`), before the change below:
+
+| Offered, MB/s | Goodput | Admitted: p99; maximum | Slowest refusal |
+|---|---|---|---|
+| 700 | 625 | 1.4; 2.4 s | 0.35 s |
+| 1,120 | 610 | 1.3; 2.1 s | 0.28 s |
+| 2,800 | 638 | 1.5; 2.2 s | 0.40 s |
+
+But three of six headline runs, at 513 and 540 MB/s, had 2 to 7 refused writes, although their p99 was under 0.9 s. The first refusal of a write now needs 1.75 times as many
+pending. Simulated, that ended the refusals at 560 MB/s, and raised the p99 at 1,300 from 1.5 to 3.2 s. The factor therefore lapses for 30 s once the disk has refused a read or a write, which gives 2.2 s
+there, and 1.8 s through a whole repair at 800. The excess comes from the ten seconds in which the overload begins and the rack fails; later intervals have 1.1 to 1.7 s.
+
+With that, one run of `run.py --file-mib 384 --degraded 800` on a busy machine had a goodput of 675 MB/s, a p99 of 1.7 s, a maximum of 4.5 s and refusals within 0.6 s, and the repair met its bound.

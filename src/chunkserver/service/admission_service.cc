@@ -51,6 +51,7 @@ Task<AdmissionService::EmptyResult> AdmissionService::AdmitRequest(
                            /*is_congested=*/now < state.congestion_end_time)) {
     co_return Message<google::protobuf::Empty>();
   }
+  state.GetBacklog(!header.is_write()).RecordOverload(now);
   static prometheus::Counter& refusals =
       GetCounter("rackfs_chunkserver_refused_requests_total",
                  "New reads and writes that were refused because a disk had too many pending.");

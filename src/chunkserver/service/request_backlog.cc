@@ -16,7 +16,7 @@ bool RequestBacklog::TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t req
   if (!is_congested || static_cast<double>(request_count_) < ComputeLimit(now)) {
     excess_start_time_ = now;
   } else if (ShouldRefuse(now, team_id)) {
-    last_refusal_time_ = now;
+    last_refusal_time_ = overload_time_ = now;
     return false;
   }
   TeamRequests& requests = teams_[team_id];
@@ -39,9 +39,8 @@ void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t requ
 double RequestBacklog::ComputeLimit(TimePoint now) const {
   const double limit =
       options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
-  return now < last_refusal_time_ + options_.overload_memory
-             ? limit
-             : options_.first_refusal_factor * limit;
+  return now < overload_time_ + options_.overload_memory ? limit
+                                                         : options_.first_refusal_factor * limit;
 }
 
 bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {

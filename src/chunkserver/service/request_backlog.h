@@ -30,8 +30,8 @@ class RequestBacklog {
     Duration max_excess_duration = 3s;
     double max_excess_factor = 3;
     double flood_factor = 2;
-    // Multiplies the limit in those three conditions, unless the last refusal is more recent than
-    // `overload_memory`.
+    // Multiplies the limit in those three conditions, unless the disk has refused a request of
+    // any kind within `overload_memory`.
     Duration overload_memory = 30s;
     double first_refusal_factor = 1;
     // The limit then applies until this long after the last refusal.
@@ -47,6 +47,9 @@ class RequestBacklog {
   // Returns false if the request is refused, which requires `is_congested`: the requests of clients
   // with slow links are pending for long without overloading anything.
   bool TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t request_id, bool is_congested);
+
+  // Call when the disk has refused a request of another kind.
+  void RecordOverload(TimePoint now) { overload_time_ = now; }
 
   // Has no effect if the request is not pending.
   void ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id, bool has_run);
@@ -72,6 +75,7 @@ class RequestBacklog {
   // The last time at which a pending request was older than `max_latency`.
   TimePoint late_request_time_ = TimePoint::min();
   TimePoint last_refusal_time_ = TimePoint::min();
+  TimePoint overload_time_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
 };
 
