@@ -1,0 +1,53 @@
+# The leader with 43,200 disks
+
+The timings here are single runs on a busy 32-core machine. They were used to find causes, and are not results.
+
+## The cost of a commit
+
+A commit cost the leader's event loop 10 µs in 0.3.0, where 0.1.0 took 4. I expected to bisect, but the first profile showed `UnknownFieldSet`.
+The scale benchmark generated a state of feature level 1. Below the highest level, `RemoveFieldsAboveLevel()` decoded each request without its schema,
+for the check before the proposal and again for its application.
+
+| Binary | Level of the state | µs of the leader's loop for a commit, two runs |
+|---|---|---|
+| 0.3.0 | 1 | 11.6, 9.3 |
+| 0.3.0 | 3, its highest | 5.0, 5.1 |
+| Before the fix | 3 | 8.8, 6.5 |
+| Before the fix | 4, its highest | 5.3, 5.4 |
+
+So only a cluster whose level had not been raised paid for it. A scan without allocations now precedes the decoding. In three alternating rounds at level 3,
+the leader took 10.1, 7.7 and 9.6 µs before and 8.2, 8.5 and 5.9 after; level 4 took 8.0, 7.5 and 6.2 in the same rounds. The noise exceeds the gain.
+The remaining microsecond over 0.1.0 is not explained.
+
+## Reconciliation
+
+[Fetching digests by server](bugs/mass-restart-starts-needless-copies.md) needed no new message. A batched stamp and a batched command would save
+about 40 µs a disk by estimate, or 2 s for the fleet, so they were not built. With no idle core, 1,200 servers of 36 disks were online 7.8 s after a power
+cut, and 12.5 s after a restart at 30,000 operations/s.
+
+A disk that had lost one replica was listed whole, and the leader read a chunk record for each entry: 20 to 56 minutes for a full fleet, by extrapolation.
+
+| Option | Assessment |
+|---|---|
+| Digests by range in the chunk table | Another cache miss for each change of a replica, and memory on every master |
+| Comparing a whole listing by slot only | No record is read, but 3 billion entries still cross the leader's loop |
+| **Digests of the slots alone, computed on demand** | The leader reads only the disk's set of slots, in order. It misses a wrong length, so the digest of the disk is fetched again, and a whole listing follows if it differs |
+
+With 200 disks of 13,900 replicas that each lost one, the leader lists 136,429 replicas instead of 2.78 million. My first hash
+mapped slot zero to zero, which hid its loss from the ranges; the test on a real chunkserver found it.
+
+## Scrubbing
+
+4,096 concurrent requests allowed 2,360 replicas/s. Raising the limit had cost half of the loop, and each pending call woke once a second to check its
+server's registration. One task now checks the oldest call of each server, and every disk may have a request. One request for all disks of a server was not
+built. **The new rate and its share of the loop have not been measured.**
+
+## Stalls
+
+- The scrub age searched the inventory of every disk each second, for 30 ms with 144,000 disks. Each poll of a disk now stores its time, so the age is a scan of one array,
+  and can be one poll interval too high after a deletion.
+- A page of `status --servers` had 1 MiB and repeated the summary of all disks. It has 128 KiB, and only the first has the summary.
+- Each located replica scanned the heartbeat of its server, 10% of a follower's loop. One bit for each server now skips that.
+- The late disks are found by server instead of by disk, ten times a second.
+
+The gain of these has not been measured. The summary still visits every disk once a second without yielding.
