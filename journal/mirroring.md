@@ -93,3 +93,17 @@ of its ancestors now counts too. That would turn the failback's own directory re
 - **Append in place** shows a part of the new bytes, and cannot set the origin in the same step.
 - **Publish a concatenation** moves the old file to the trash. A 1 TB log that is mirrored each minute would exhaust any quota within an hour.
 - **`AppendStagingFile`.** Chosen: one mutation that extends the file and sets its attributes.
+
+## First figures
+
+These are a diagnosis, not a result: other work kept the load near 110 on 32 cores. `bench/mirroring.py --large-file-mib 128 --small-file-count 5000 --tree-file-counts 30000 300000` on 0083de39, in seconds:
+
+| Case | rackfs | Peer |
+|---|---|---|
+| Four files of 128 MiB, first `sync` | 0.82, 0.76, 0.78 | `put -r`: 1.18, 0.98, 0.85 |
+| 5,000 files of 20 KB, first `sync` | 0.89, 1.43, 1.29 | rclone with 64 transfers: 2.47, 3.00, 2.95 |
+| `sync` of 100 changes in 30,000 files | 0.13, 0.23, 0.12 | |
+| The same in 300,000 files | 0.12, 0.11, 0.14 | |
+| `put -r --update` of 300,000 unchanged files | 0.43, 0.37, 0.42 | `rsync -a`: 1.31, 1.14, 1.19 |
+
+Small files have the least margin. Each costs four handoffs between a blocking thread and a client's loop, and `futex` was 14% of the profile. Coroutines on the loops would remove that.
