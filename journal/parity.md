@@ -31,6 +31,8 @@ The alternatives were rejected by calculation, and not built.
 - **Tokens omit the other members' CRCs.** They are signed but readable, and the CRC of a chunk of up to four bytes reveals it.
 - **Narrow stripes are encoded after five minutes and merged later.** Almost all remaining risk is in chunks without parity. The first version merged in every pass, which
   encodes each chunk of a slow writer 16 times on average. Merges now have an allowance of two members for each new one.
+- **Space comes before spread for crowded chunks.** Data that was written on three servers got one stripe for each chunk after a growth to nine: 200% overhead, never merged.
+  Moving replicas before the encoding would need a second planner of moves, while the one for committed stripes exists. Such chunks now share a stripe first.
 - **A degraded read is client traffic.** It first used the background caps of hosts and disks, but no leader reserved its rate on the rack uplinks. Asking the leader would
   make reads depend on it, and limit them to 0.4 MB/s. The decoder now signs a token for each member and reads like a client of the same team.
 - **A reader asks for decoders before it reports a loss.** Listing them in every lookup would add kilobytes to each token, and hedged reads would use them.

@@ -22,6 +22,12 @@ bool IsDeletedEverywhere(const LeaderContext& context, ChunkId chunk_id) {
   });
 }
 
+size_t CountVacantMembers(const LeaderContext& context, const Stripe& stripe) {
+  return std::ranges::count(stripe.GetDataChunkIds(), kStripeOwner, [&](ChunkId chunk_id) {
+    return context.GetChunks().GetOwner(chunk_id);
+  });
+}
+
 class StripeReclaimer {
  public:
   StripeReclaimer(LeaderTerm& term, bool is_encoding_enabled)
@@ -46,14 +52,20 @@ class StripeReclaimer {
   Task<> RemoveVacantStripes() {
     if (GetStripes().GetVacancies().empty()) co_return;
     const bool is_nearly_full = term_.GetWritableSpace().is_nearly_full;
+    const bool has_enough_servers =
+        term_.GetStripeSpreads().GetCapacity().ChooseShape().has_value();
     for (std::pair<int64_t, StripeId> cursor = {INT64_MIN, 0}; context_.IsActive();) {
       const auto entry = GetStripes().GetVacancies().upper_bound(cursor);
       if (entry == GetStripes().GetVacancies().end()) break;
       cursor = *entry;
       const Stripe& stripe = *GetStripes().FindStripe(cursor.second);
       const bool is_urgent = is_nearly_full || GetVacancyAge(context_, stripe) >= kRemovalAge;
-      if (!is_urgent && is_encoding_enabled_) break;
-      if ((is_urgent || HasExcessVacancy(context_, stripe)) && !IsNeededForDecoding(stripe)) {
+      if (!is_urgent && is_encoding_enabled_ && has_enough_servers) break;
+      // Servers may return, so a cluster that has lost too many keeps most of its parity.
+      const bool is_wasteful = is_encoding_enabled_ ? 2 * CountVacantMembers(context_, stripe) >=
+                                                          stripe.GetDataChunkIds().size()
+                                                    : HasExcessVacancy(context_, stripe);
+      if ((is_urgent || is_wasteful) && !IsNeededForDecoding(stripe)) {
         removals_.Spawn(RemoveStripe(stripe.stripe_id));
       }
       co_await EndStripe();
@@ -118,11 +130,8 @@ Duration GetVacancyAge(const LeaderContext& context, const Stripe& stripe) {
 
 bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe) {
   if (!stripe.vacancy_unix_ms) return false;
-  const std::span<const ChunkId> data_ids = stripe.GetDataChunkIds();
-  const size_t vacant_count = std::ranges::count(data_ids, kStripeOwner, [&](ChunkId chunk_id) {
-    return context.GetChunks().GetOwner(chunk_id);
-  });
-  return IsReplacementDue(data_ids.size(), vacant_count, GetVacancyAge(context, stripe));
+  return IsReplacementDue(stripe.GetDataChunkIds().size(), CountVacantMembers(context, stripe),
+                          GetVacancyAge(context, stripe));
 }
 
 Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled) {

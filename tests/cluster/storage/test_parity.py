@@ -139,3 +139,33 @@ def test_wait_for_encoding_names_the_reason_on_too_few_servers(cluster):
     wait_until(lambda: cluster.get_report("status")["parity"]["bytes_without_parity"] == 7)
     assert "too few for parity" in cluster.get_error("wait-healthy", "--encoded", "--timeout=2s")
     assert b"not encoding: 4 writable servers" in cluster.run_command("status")
+
+
+def test_data_of_three_servers_gets_wide_stripes_after_a_growth(cluster):
+    cluster.start_nodes("--racks=9", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    added_racks = [f"rack{number}" for number in range(4, 10)]
+    for rack in added_racks:
+        cluster.run_command("drain", rack)
+    cluster.write_file("/file", generate_bytes(24 * MIB))
+    for rack in added_racks:
+        cluster.run_command("drain", "--cancel", rack)
+
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s")
+
+    parity = cluster.get_report("status")["parity"]
+    assert parity["overhead_bytes"] <= 0.1 * parity["bytes_with_parity"]
+    # One move leads to only 18 other server sets, so some members need two.
+    wait_until(lambda: cluster.get_report("status")["parity"]["tolerated_server_failures"] == 3,
+               timeout_seconds=180)
+
+
+def test_purge_frees_most_space_after_a_shrink_below_the_size_for_parity(cluster):
+    contents = write_encoded_files(cluster, file_count=8, file_bytes=4 * MIB)
+    for rack in ("rack4", "rack5"):
+        cluster.run_command("drain", rack)
+
+    for path in list(contents)[1:]:
+        cluster.run_command("rm", "--purge", path)
+
+    wait_until(lambda: cluster.get_report("status")["parity"]["overhead_bytes"] < 10 * MIB)
+    assert cluster.read_file("/file0") == contents["/file0"]

@@ -27,7 +27,8 @@ struct StripePlan {
 };
 
 // Packs plans into wider ones whose members have similar lengths and fail independently. It keeps a
-// bounded number of incomplete plans. Performs no I/O.
+// bounded number of incomplete plans. If so many chunks share their servers that parity would cost
+// over 10%, it gives up the spread, which moves restore after the commit. Performs no I/O.
 class StripePlanner {
  public:
   explicit StripePlanner(StripeShape shape) : shape_(shape) {}
@@ -48,11 +49,20 @@ class StripePlanner {
     absl::flat_hash_map<ServerSet, size_t> member_counts;
   };
 
+  static bool HaveSimilarLengths(const Group& first, const Group& second);
+  static void AddToGroup(const StripePlan& plan, Group& group);
+  // True if parity is too costly, and many narrow groups differ from `group` only in their servers.
+  bool IsCrowded(const Group& group) const;
+  // Removes a group. If it is crowded, the result also contains others, whatever their servers.
+  StripePlan TakeGroup(std::vector<Group>::iterator group);
   bool CanJoinGroup(const StripePlan& plan, const Group& group) const;
   bool KeepsSpread(const ServerSet& servers, const Group& group) const;
 
   const StripeShape shape_;
   std::vector<Group> groups_;
+  // Of all plans so far.
+  size_t member_count_ = 0;
+  size_t taken_group_count_ = 0;
 };
 
 }  // namespace rackfs

@@ -1,5 +1,7 @@
 #include "master/control/placement/stripe_planner.h"
 
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "master/control/model/cluster_model.h"
@@ -54,8 +56,17 @@ TEST(StripePlannerTest, ReplacesNarrowStripeOnlyByWiderOne) {
               ElementsAre(2));
 }
 
-TEST(StripePlannerTest, PlansEveryChunkBeyondGroupLimit) {
-  EXPECT_EQ(ComputeWidths({}, std::vector(1000, PlanChunk(1, {0, 1, 2}))).size(), 1000);
+TEST(StripePlannerTest, PlansEveryChunkOfOneServerSetForATenthMoreSpace) {
+  for (const size_t chunk_count : {20, 100, 1000, 20'000}) {
+    const std::vector<size_t> widths =
+        ComputeWidths({}, std::vector(chunk_count, PlanChunk(1, {0, 1, 2})));
+    EXPECT_EQ(std::reduce(widths.begin(), widths.end()), chunk_count);
+    EXPECT_LE(widths.size(), chunk_count / 20 + 7);
+  }
+}
+
+TEST(StripePlannerTest, MergesManyNarrowStripesOfOneServerSet) {
+  EXPECT_THAT(ComputeWidths({}, std::vector(20, PlanNarrowStripe({0, 1, 2}))), ElementsAre(20));
 }
 
 class StripeShapeTest : public ::testing::TestWithParam<std::pair<size_t, size_t>> {};

@@ -27,16 +27,22 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
         })) {
       continue;
     }
-    for (const ChunkId chunk_id : stripe->chunk_ids) {
-      if (RequestMove(*stripe, chunk_id)) break;
+    const auto request_move = [&](StripeSpread target) {
+      return std::ranges::any_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
+        return RequestMove(*stripe, chunk_id, target);
+      });
+    };
+    // If many members share one server set, the free sets can be two moves away.
+    if (!request_move(spreads_.GetCapacity().GetTargetSpread(stripe->chunk_ids.size())) &&
+        entry->second == StripeSpread::kNone) {
+      request_move(StripeSpread::kDecodableServerSets);
     }
     if (!co_await context_.EndSlice()) break;
   }
 }
 
-bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id) {
+bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target) {
   const DiskCatalog& catalog = context_.GetCatalog();
-  const StripeSpread target = spreads_.GetCapacity().GetTargetSpread(stripe.chunk_ids.size());
   const StripeOccupancy occupancy = spreads_.GetOccupancy(stripe, chunk_id);
   const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   for (const Replica& replica : replicas) {

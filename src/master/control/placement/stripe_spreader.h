@@ -19,7 +19,7 @@ class StripeSpreader {
 
  private:
   // Returns true if it has requested a move of the member.
-  bool RequestMove(const Stripe& stripe, ChunkId chunk_id);
+  bool RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target);
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;
