@@ -171,6 +171,7 @@ class CopyOnWriteArray {
       if (size_ % kPageSize == 0) {
         AddPage(std::move(page));
         size_ = end_index;
+        continue;
       }
       for (; size_ < end_index; ++size_) GetMutable(size_) = std::move((*page)[size_ % kPageSize]);
     }
