@@ -42,6 +42,8 @@ class HedgedRead {
 
   Task<absl::StatusOr<HedgedReadResult>> RunAttempts(const bool& is_cancelled) {
     ReplicaErrors errors;
+    const auto is_answered = std::make_shared<bool>();
+    read_.is_answered = is_answered;
     if (!order_.empty()) StartNextAttempt();
     while (attempts_.GetPendingCount() > 0) {
       auto completion = co_await attempts_.WaitForCompletion(GetHedgeTime());
@@ -52,6 +54,7 @@ class HedgedRead {
         continue;
       }
       auto& [index, result] = *completion;
+      *is_answered = result.ok();
       if (result.ok()) co_return HedgedReadResult{*std::move(result), index};
       const absl::Status& error = result.status();
       if (read_.accepts_redirect && IsRedirect(error)) co_return error;
@@ -107,7 +110,7 @@ class HedgedRead {
   }
 
   ClientContext& context_;
-  const ReplicaRead read_;
+  ReplicaRead read_;
   std::vector<size_t> order_;
   size_t started_count_ = 0;
   // These are tried again if another attempt stays pending.

@@ -89,11 +89,15 @@ void ReadHealth::RecordStart(DiskId disk_id) {
 }
 
 void ReadHealth::RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length,
-                               Duration latency, Duration initial_hedge_delay) {
+                               Duration latency, Duration initial_hedge_delay,
+                               bool has_lost_to_hedge) {
   LatencyEstimator& estimator = GetEstimator(length);
   // The limit keeps one slow disk from raising the hedge delay to its own latency. With the
   // present delay, it would double at each of the reads that have queued for that disk.
-  estimator.RecordLatency(std::min(latency, 2 * initial_hedge_delay));
+  // Beyond the limit, a read for which another replica was faster describes only its own disk.
+  const Duration max_latency = 2 * initial_hedge_delay;
+  if (!has_lost_to_hedge || latency <= max_latency)
+    estimator.RecordLatency(std::min(latency, max_latency));
   Disk& disk = disks_[replica.disk_id()];
   --disk.pending_count;
   disk.progress_time = disk.sample_time = runtime_.GetTime();

@@ -39,7 +39,7 @@ class ReadHealth {
   // Each RecordStart() is followed by one of the other two calls.
   void RecordStart(DiskId disk_id);
   void RecordSuccess(const proto::ReplicaLocation& replica, uint64_t length, Duration latency,
-                     Duration initial_hedge_delay);
+                     Duration initial_hedge_delay, bool has_lost_to_hedge);
   void RecordFailure(DiskId disk_id, const absl::Status& error);
 
   // As in the latest ReadChunkResponse.

@@ -56,7 +56,8 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();
   }
-  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time, hedge_delay);
+  health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time, hedge_delay,
+                       read.is_answered && *read.is_answered);
   health.SetPrefersLargeReads(reply->prefers_large_reads);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();

@@ -19,6 +19,8 @@ struct ReplicaRead {
   bool is_continuation = false;
   // Multiplies the timeout of each call.
   int timeout_factor = 1;
+  // May be null. True once any replica has answered.
+  std::shared_ptr<const bool> is_answered;
   // Selects the cache servers of a popular range.
   FileId file_id = 0;
   bool accepts_redirect = false;
