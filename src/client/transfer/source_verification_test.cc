@@ -66,6 +66,7 @@ class SourceVerificationTest : public ClientCoreTest {
                                      {.min_resumable_bytes = 1},
                                      {.worker_count = 1,
                                       .buffer_bytes = kFileBytes / 8,
+                                      .min_parallel_bytes = min_parallel_bytes_,
                                       .min_segment_bytes = kFileBytes / 4,
                                       .max_segment_bytes = kFileBytes / 4}};
     return RunTask(UploadToNewFile(context, source, {.path = "/file"}, identity)).status();
@@ -84,6 +85,7 @@ class SourceVerificationTest : public ClientCoreTest {
   SimulatedExecutor executor_{core_};
   Buffer content_ = AddPageChecksums(GenerateData(kFileBytes));
   std::deque<MappedSource> sources_;
+  uint64_t min_parallel_bytes_ = TransferTuning().min_parallel_bytes;
 };
 
 TEST_F(SourceVerificationTest, ChangeThatKeepsTheChecksumFailsTheUpload) {
@@ -91,6 +93,15 @@ TEST_F(SourceVerificationTest, ChangeThatKeepsTheChecksumFailsTheUpload) {
     EXPECT_EQ(GetReason(RunUpload(identity, [this] { return ChangeSource(); })),
               ErrorReason::kFileChanged);
   }
+}
+
+TEST_F(SourceVerificationTest, ParallelVerificationAcceptsOnlyAnUnchangedSource) {
+  min_parallel_bytes_ = 1;
+  EXPECT_EQ(GetReason(RunUpload("", [this] { return ChangeSource(); })), ErrorReason::kFileChanged);
+
+  InterruptUpload();
+  ASSERT_OK(RunUpload("source"));
+  ExpectContent("/file", content_.GetView());
 }
 
 TEST_F(SourceVerificationTest, ChangeThatKeepsTheChecksumPreventsResumption) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <utility>
 #include <vector>
 
@@ -86,6 +87,8 @@ Task<absl::StatusOr<FileRange>> TakePrefix(FileRange& range, uint64_t max_bytes)
 struct UploadedRange {
   FileRange range;
   size_t hash = 0;
+  // Set once a second read has had the same hash.
+  std::optional<uint32_t> verified_crc32c;
 };
 
 class Upload {
@@ -286,11 +289,32 @@ class Upload {
     return std::exchange(uploaded_ranges_, {});
   }
 
+  // Verifies the ranges from `next_index` on, beside other calls. Stops at any problem, which
+  // VerifySourceContent() then finds again. The arguments must outlive the task.
+  Task<> VerifyRanges(std::vector<UploadedRange>& ranges, std::atomic<size_t>& next_index) {
+    for (size_t index = next_index++; index < ranges.size(); index = next_index++) {
+      UploadedRange& uploaded = ranges[index];
+      const auto data = co_await ReadSource(uploaded.range.offset, uploaded.range.length);
+      if (!data.ok() || absl::HashOf(data->GetView()) != uploaded.hash ||
+          !state_.RecordProgress(0).ok()) {
+        next_index = ranges.size();
+      } else {
+        uploaded.verified_crc32c = ComputeCrc32c(data->GetView());
+      }
+    }
+  }
+
   // If two passes have read the same bytes, the source had that content between them. `staged`
   // describes a staging file, to which other uploads may have written too.
   Task<absl::Status> VerifySourceContent(std::optional<FileChecksum> staged = std::nullopt) {
     const absl::Status difference = MakeSourceChangedError("changed during the upload");
     std::vector<UploadedRange> ranges = TakeUploadedRanges();
+    // A digest needs the bytes in order.
+    if (!digest_ && size_ >= context_.tuning.min_parallel_bytes) {
+      std::atomic<size_t> next_index = 0;
+      co_await executor_.RunWorkers(context_.tuning.worker_count,
+                                    [&] { return VerifyRanges(ranges, next_index); });
+    }
     ranges.push_back({{size_, 0}, absl::HashOf(std::string_view())});
     uint64_t offset = 0;
     uint32_t crc32c = 0;
@@ -299,7 +323,7 @@ class Upload {
       if (digest_) digest_->AddBytes(bytes);
       offset += bytes.size();
     };
-    for (const auto& [range, hash] : ranges) {
+    for (const auto& [range, hash, verified_crc32c] : ranges) {
       while (offset < range.offset) {
         const uint64_t length = std::min(context_.tuning.comparison_bytes, range.offset - offset);
         const absl::StatusOr<Buffer> resumed = co_await executor_.StartOperation(
@@ -309,6 +333,11 @@ class Upload {
         CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(offset, length));
         if (data.GetView() != resumed->GetView()) co_return difference;
         add_verified_bytes(data.GetView());
+      }
+      if (verified_crc32c && offset == range.offset) {
+        crc32c = CombineCrc32c(crc32c, *verified_crc32c, range.length);
+        offset += range.length;
+        continue;
       }
       CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadSource(range.offset, range.length));
       if (absl::HashOf(data.GetView()) != hash) co_return difference;
