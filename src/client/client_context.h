@@ -28,6 +28,8 @@ inline constexpr uint32_t kSmallReadLane = 1;
 inline constexpr uint32_t kLargeReadLane = 2;
 inline constexpr uint32_t kFirstWriteLane = 3;
 inline constexpr uint32_t kWriteLaneCount = 2;
+inline constexpr uint32_t kFirstStreamLane = kFirstWriteLane + kWriteLaneCount;
+inline constexpr uint32_t kStreamLaneCount = 4;
 
 class FetchWorkers;
 

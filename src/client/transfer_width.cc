@@ -14,8 +14,9 @@ constexpr double kPeakRateDecay = 0.99;
 // Acknowledgements that arrive together overstate a rate by less.
 constexpr double kMaxRateExcess = 2;
 
-// What one connection carries in a round trip with the default net.ipv4.tcp_wmem of Linux.
-constexpr double kConnectionWindowBytes = 4 * kMiB;
+// What one connection carries in a round trip with the default net.ipv4.tcp_wmem of Linux,
+// which is 4 MiB including its overhead.
+constexpr double kConnectionWindowBytes = 3 * kMiB;
 constexpr double kMaxRoundTripBytes = 32 * kMiB;
 
 }  // namespace

@@ -34,7 +34,7 @@ TEST(PathEstimatorTest, LongRoundTripLimitsAPathUnlessOneHasBeenFaster) {
   path.RecordReply(1'000'000'000, 30ms);
   // Queueing does not lengthen the estimate.
   path.RecordReply(1'000'000'000, 300ms);
-  EXPECT_NEAR(path.GetBytesPerSecond(), 140e6, 1e6);
+  EXPECT_NEAR(path.GetBytesPerSecond(), 105e6, 1e6);
   EXPECT_NEAR(path.GetRoundTripBytes(), 30e6, 1e3);
 
   path.RecordPathRate(500e6);

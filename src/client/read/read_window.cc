@@ -13,7 +13,9 @@ namespace {
 // in kMaxWindowSeconds. More read-ahead would only lengthen a queue.
 constexpr uint64_t kInitialWindowBytes = 4 * kMiB;
 constexpr double kMaxWindowSeconds = 1;
-// The window of a wide stream must soon reach the next extents.
+// The window of a wide stream must soon reach the next extents. Its pending pieces have a limit of
+// their own, so it adds to no queue.
+constexpr double kMaxWideWindowSeconds = 2;
 constexpr uint64_t kWideGrowthFactor = 8;
 
 // From this window on, pieces from spinning disks are large, which amortizes a seek but
@@ -109,7 +111,8 @@ void ReadWindow::RecordWait(uint64_t length) {
 void ReadWindow::LimitWindow() {
   // Before the first piece has ended, there is no rate.
   if (rate_.GetDeliveredBytes() == 0) return;
-  const auto rate_bytes = static_cast<uint64_t>(rate_.GetBytesPerSecond() * kMaxWindowSeconds);
+  const auto rate_bytes = static_cast<uint64_t>(
+      rate_.GetBytesPerSecond() * (IsWide() ? kMaxWideWindowSeconds : kMaxWindowSeconds));
   const uint64_t memory_bytes =
       kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
   // A piece starts anywhere within the window, so a fraction would admit another one.

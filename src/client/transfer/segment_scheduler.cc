@@ -49,6 +49,10 @@ Task<> SegmentScheduler::RunWorker(Segment first_segment) {
     const uint64_t offset = segment->offset;
     const RangeSource take_range = [this, segment, offset] { return TakeRange(segment, offset); };
     state_.RecordStatus(co_await write_segment_(offset, take_range)).IgnoreError();
+    // Until now, the chain of the writer was busy.
+    const MutexLock lock(mutex_);
+    --writer_count_;
+    if (closing_count_ > 0) --closing_count_;
   }
 }
 
@@ -93,13 +97,14 @@ Task<absl::StatusOr<FileRange>> SegmentScheduler::TakeRange(Segment segment,
   if (may_end) CO_RETURN_IF_ERROR(co_await UpdateWriterLimit(0s));
   const MutexLock lock(mutex_);
   // The margin of one writer keeps a limit that alternates from cutting segments.
-  if (segment->GetLength() > 0 && !(may_end && writer_count_ > GetWriterLimit() + 1)) {
+  if (segment->GetLength() > 0 &&
+      !(may_end && writer_count_ - closing_count_ > GetWriterLimit() + 1)) {
     const FileRange range = {segment->offset, std::min(tuning.buffer_bytes, segment->GetLength())};
     segment->offset += range.length;
     taken_bytes_ += range.length;
     co_return range;
   }
-  --writer_count_;
+  ++closing_count_;
   segment->has_writer = false;
   if (segment->GetLength() == 0) remainders_.erase(segment);
   co_return FileRange{0, 0};

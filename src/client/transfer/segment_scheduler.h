@@ -56,6 +56,8 @@ class SegmentScheduler {
   Mutex mutex_;
   std::list<Remainder> remainders_ ABSL_GUARDED_BY(mutex_);
   size_t writer_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The writers that have taken their last range. Inexact after an error.
+  size_t closing_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t chain_share_ ABSL_GUARDED_BY(mutex_) = 1;
   uint64_t taken_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };

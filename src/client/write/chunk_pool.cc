@@ -1,6 +1,7 @@
 #include "client/write/chunk_pool.h"
 
 #include <algorithm>
+#include <array>
 
 #include "client/client_context.h"
 
@@ -74,6 +75,17 @@ Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> ChunkPool::AcquireChunk(uint64_
   }
 }
 
+uint32_t ChunkPool::ChooseStreamLane(const proto::AllocatedChunk& chunk) const {
+  std::array<size_t, kStreamLaneCount> stream_counts = {};
+  for (const OpenChunk* lease : leases_) {
+    const std::optional<uint32_t> lane = lease->writer->GetStreamLane();
+    if (lane && lease->writer->GetChunk().replicas(0).address() == chunk.replicas(0).address()) {
+      ++stream_counts.at(*lane - kFirstStreamLane);
+    }
+  }
+  return kFirstStreamLane + (std::ranges::min_element(stream_counts) - stream_counts.begin());
+}
+
 Task<bool> ChunkPool::WaitForReturnedChunk(TimePoint deadline) {
   if (!chunks_.empty()) co_return true;
   if (leases_.size() <= idle_leases_.GetAcquiredCount()) co_return false;
@@ -90,6 +102,11 @@ std::shared_ptr<ChunkWriter> ChunkPool::TakeChunk(uint64_t byte_count) {
     ReleaseChunk(*chunks_.front());
   }
   if (chunks_.empty()) return nullptr;
+  if (CollidesWithStream(*chunks_.front())) {
+    ReleaseChunk(*chunks_.front());
+    chunks_.pop_front();
+    return TakeChunk(byte_count);
+  }
   // The masters place chunks on avoided disks if they must, or if this client did not know the
   // disk.
   auto position = std::ranges::find_if(chunks_, [&](const std::shared_ptr<ChunkWriter>& chunk) {
@@ -144,10 +161,9 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   allocation.set_rack(context_.config.rack);
   allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
   // Two chains through one disk are no faster than one, and the load that the masters know lags.
-  const std::vector<DiskId> busy_disk_ids = ListBusyDisks();
-  if (avoided_disk_ids.size() + busy_disk_ids.size() + allocation.count() * kReplicaCount +
-          kMinSpareDiskCount <=
-      cluster_disk_count_) {
+  if (const size_t count = GetAvoidableDiskCount(allocation.count());
+      count > avoided_disk_ids.size()) {
+    const std::vector<DiskId> busy_disk_ids = ListBusyDisks(count - avoided_disk_ids.size());
     allocation.mutable_avoided_disk_ids()->Add(busy_disk_ids.begin(), busy_disk_ids.end());
   }
   // Chunks whose reply is lost are sealed when they have been idle.
@@ -173,18 +189,42 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   allocation_end_.NotifyAll();
 }
 
-std::vector<DiskId> ChunkPool::ListBusyDisks() const {
+std::vector<DiskId> ChunkPool::ListBusyDisks(size_t max_count) const {
+  if (context_.memory.write_stream_count == 0 || leases_.size() > kMaxTransferWidth) return {};
   std::vector<DiskId> disk_ids;
-  if (context_.memory.write_stream_count == 0 || leases_.size() > kMaxTransferWidth)
-    return disk_ids;
-  for (const OpenChunk* lease : leases_) {
-    // A full chunk leaves its disks soon.
-    if (!lease->writer->CanAppend(1)) continue;
-    for (const proto::ReplicaLocation& replica : lease->writer->GetChunk().replicas()) {
-      disk_ids.push_back(replica.disk_id());
+  // A full chunk leaves its disks soon, so it comes last, and only with a backlog.
+  for (const bool is_full : {false, true}) {
+    for (const OpenChunk* lease : leases_) {
+      const ChunkWriter& chunk = *lease->writer;
+      if (chunk.CanAppend(1) == is_full ||
+          (is_full && chunk.GetPendingBytes() < context_.write_tuning.burst_bytes))
+        continue;
+      if (disk_ids.size() + kReplicaCount > max_count)
+        return is_full ? disk_ids : std::vector<DiskId>();
+      for (const proto::ReplicaLocation& replica : chunk.GetChunk().replicas()) {
+        disk_ids.push_back(replica.disk_id());
+      }
     }
   }
   return disk_ids;
+}
+
+size_t ChunkPool::GetAvoidableDiskCount(size_t chunk_count) const {
+  return cluster_disk_count_ -
+         std::min(cluster_disk_count_, chunk_count * kReplicaCount + kMinSpareDiskCount);
+}
+
+bool ChunkPool::CollidesWithStream(const ChunkWriter& chunk) const {
+  if (chunk.GetDurableLength() == 0 || ListBusyDisks(GetAvoidableDiskCount(1)).empty())
+    return false;
+  const auto has_disk = [&](const proto::ReplicaLocation& replica) {
+    return std::ranges::count(chunk.GetChunk().replicas(), replica.disk_id(),
+                              &proto::ReplicaLocation::disk_id) > 0;
+  };
+  return std::ranges::any_of(leases_, [&](const OpenChunk* lease) {
+    return lease->writer->GetPendingBytes() >= context_.write_tuning.burst_bytes &&
+           std::ranges::any_of(lease->writer->GetChunk().replicas(), has_disk);
+  });
 }
 
 void ChunkPool::UpdateBatchSize() {

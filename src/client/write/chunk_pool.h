@@ -48,6 +48,10 @@ class ChunkPool {
     return idle_leases_.TryAcquire(lease_count);
   }
 
+  // Returns the lane to the first server of `chunk` that the fewest streams use. Over a long round
+  // trip, the chains on one connection would share its window.
+  uint32_t ChooseStreamLane(const proto::AllocatedChunk& chunk) const;
+
   // As in the latest allocation. Zero if it is unknown.
   size_t GetClusterDiskCount() const { return cluster_disk_count_; }
 
@@ -60,8 +64,13 @@ class ChunkPool {
   void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
   void StartAllocation(TimePoint deadline);
   Task<> AllocateChunks(TimePoint deadline);
-  // Returns the disks of the chunks that this client is streaming to.
-  std::vector<DiskId> ListBusyDisks() const;
+  // Returns at most `max_count` disks of the chunks that this client is streaming to, or none if
+  // those that take further frames have more.
+  std::vector<DiskId> ListBusyDisks(size_t max_count) const;
+  // Returns how many disks an allocation of `chunk_count` chunks can avoid.
+  size_t GetAvoidableDiskCount(size_t chunk_count) const;
+  // Returns true if a new chunk would be faster than `chunk`, which shares a disk with a stream.
+  bool CollidesWithStream(const ChunkWriter& chunk) const;
   void UpdateBatchSize();
   void ReleaseChunk(ChunkWriter& chunk);
   void ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk);

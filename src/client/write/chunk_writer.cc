@@ -290,9 +290,11 @@ CallOptions ChunkWriter::MakeCallOptions(bool is_stream, Buffer payload) {
   // A stream can wait for a full queue at each server of its chain.
   const Duration timeout =
       std::max<Duration>(kWriteCallTimeout, is_stream ? 2 * context_.config.timeout : 0s);
-  const uint32_t first_lane = kFirstWriteLane + (is_stream ? kWriteLaneCount : 0);
+  if (is_stream && !stream_lane_) stream_lane_ = context_.chunk_pool.ChooseStreamLane(chunk_);
+  const auto small_lane =
+      static_cast<uint32_t>(kFirstWriteLane + chunk_.chunk_id() % kWriteLaneCount);
   return {.deadline = context_.runtime.GetTime() + timeout,
-          .lane = static_cast<uint32_t>(first_lane + chunk_.chunk_id() % kWriteLaneCount),
+          .lane = is_stream ? stream_lane_.value_or(0) : small_lane,
           .payload = std::move(payload),
           .silence_timeout = kDefaultSilenceTimeout,
           .on_request_progress = [self = shared_from_this()] {
@@ -368,6 +370,7 @@ void ChunkWriter::HandleAcknowledgement(uint64_t end_offset, bool is_durable) {
     needs_credit_ = has_credit_ = false;
     is_congested_.reset();
     prefetched_credit_.reset();
+    stream_lane_.reset();
   }
   if (observer_ != nullptr) observer_->NotifyAll();
 }

@@ -75,6 +75,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   std::optional<bool> GetCongestion() const { return needs_credit_ ? is_congested_ : false; }
   // Zero until a frame has been acknowledged.
   double GetBytesPerSecond() const { return rate_.GetBytesPerSecond(); }
+  std::optional<uint32_t> GetStreamLane() const { return stream_lane_; }
   TimePoint GetProgressTime() const { return progress_time_; }
   // The last progress short of an acknowledgement: a credit was granted or is queued,
   // or a slow link delivered bytes of these frames or of those for which they wait.
@@ -149,6 +150,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   bool has_credit_ = false;
   std::optional<CreditRequest> prefetched_credit_;
   RateEstimator rate_;
+  // From the first credit request until all frames are durable.
+  std::optional<uint32_t> stream_lane_;
   // Empty until the first credit request of that period has returned.
   std::optional<bool> is_congested_;
 

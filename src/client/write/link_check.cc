@@ -8,7 +8,7 @@
 namespace rackfs {
 namespace {
 
-constexpr uint32_t kEchoLane = kFirstWriteLane + 2 * kWriteLaneCount;
+constexpr uint32_t kEchoLane = kFirstStreamLane + kStreamLaneCount;
 constexpr Duration kEchoTimeout = 30s;
 
 // The payload grows only while one replica lags, so a check of equal links costs one small round.
