@@ -68,3 +68,4 @@ pending. Simulated, that ended the refusals at 560 MB/s, and raised the p99 at 1
 there, and 1.8 s through a whole repair at 800. The excess comes from the ten seconds in which the overload begins and the rack fails; later intervals have 1.1 to 1.7 s.
 
 With that, one run of `run.py --file-mib 384 --degraded 800` on a busy machine had a goodput of 675 MB/s, a p99 of 1.7 s, a maximum of 4.5 s and refusals within 0.6 s, and the repair met its bound.
+One at 540 MB/s had no refusal and a p99 of 0.89 s.
