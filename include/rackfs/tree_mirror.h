@@ -81,7 +81,8 @@ struct MirrorResult {
 // `source_directory`: content, holes, attributes, modification times and retention locks. Each file
 // changes atomically, and replaced files go to the trash. The call blocks, and a repetition
 // continues after any interruption. `source` needs only read access, and both clusters need feature
-// level 4. docs/mirroring.md has the details.
+// level 4. From then on, both clients wait under overload instead of refusing early.
+// docs/mirroring.md has the details.
 MirrorResult MirrorTree(Client& source, const std::string& source_directory, Client& destination,
                         const std::string& destination_directory,
                         const MirrorOptions& options = {});

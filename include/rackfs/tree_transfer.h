@@ -82,7 +82,7 @@ struct TreeTransferResult {
 
 // Copy the content of one directory into the other, which is created if it is missing. Modes,
 // modification times and symbolic links are preserved. The calls block, and repeating one completes
-// an interrupted copy.
+// an interrupted copy. From then on, `client` waits under overload instead of refusing early.
 TreeTransferResult UploadTree(Client& client, const std::string& local_directory,
                               const std::string& stored_directory,
                               const TreeTransferOptions& options = {});

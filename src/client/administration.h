@@ -31,4 +31,7 @@ std::vector<std::string> GetMasterAddresses(Client& client);
 // Counts the restores of the masters that replies to `client` have revealed. Does not block.
 uint64_t GetRollbackCount(Client& client);
 
+// Blocks. See ClientCore::DisableEarlyRefusals().
+absl::Status DisableEarlyRefusals(Client& client);
+
 }  // namespace rackfs

@@ -292,6 +292,11 @@ std::vector<std::string> GetMasterAddresses(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetMasterAddresses();
 }
 
+absl::Status DisableEarlyRefusals(Client& client) {
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  return loop.StartOperation(loop.GetCore().DisableEarlyRefusals()).Get();
+}
+
 uint64_t GetRollbackCount(Client& client) {
   return ClientLoop::FromClient(client).GetCore().GetRollbackCount();
 }

@@ -102,6 +102,9 @@ class MirrorPass {
 
  private:
   absl::Status OpenRoots() {
+    // The threads bound the pending operations, and a refusal would end the run halfway.
+    RETURN_IF_ERROR(DisableEarlyRefusals(source_.client));
+    RETURN_IF_ERROR(DisableEarlyRefusals(destination_.client));
     ASSIGN_OR_RETURN(source_.directory, source_.client.GetFileInfo(source_.path).Get());
     RETURN_IF_ERROR(CheckMirrorRoot(source_.path, source_.directory));
     RETURN_IF_ERROR(TrackedTree::StartTracking(source_));

@@ -182,7 +182,6 @@ void AddSyncCommand(Command& root) {
     RETURN_IF_ERROR(SetBandwidthLimit(rate, destination_config));
     // The limit of the destination alone would let read-ahead exceed it on the link to the source.
     ClientConfig limited_config = source_config;
-    limited_config.fails_fast_on_overload = destination_config.fails_fast_on_overload = false;
     limited_config.max_bytes_per_second = destination_config.max_bytes_per_second;
     ASSIGN_OR_RETURN(const auto source, Client::Create(limited_config));
     ASSIGN_OR_RETURN(const auto destination, Client::Create(destination_config));

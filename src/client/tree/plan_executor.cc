@@ -58,6 +58,8 @@ absl::Status PlanExecutor::PlanAndExecute(TreeTransferResult& result) {
   if (options_.digest_algorithm && direction_ == Direction::kDownload) {
     return absl::InvalidArgumentError("digest_algorithm applies only to uploads");
   }
+  // The threads bound the pending operations, and a refusal would end the copy halfway.
+  RETURN_IF_ERROR(DisableEarlyRefusals(client_));
   ASSIGN_OR_RETURN(const TransferPlan plan,
                    direction_ == Direction::kUpload
                        ? PlanTransfer(local_tree_, stored_tree_, options_, ALLPERMS)

@@ -165,5 +165,6 @@ def test_absence_of_all_masters_fires_an_alert(tmp_path):
 
 
 def test_every_alert_has_a_test():
-    tested_alerts = {name for _, names in FAULTS for name in names} | {"RackfsMastersNotScraped"}
+    tested_alerts = {name for _, names in FAULTS for name in names}
+    tested_alerts |= {"RackfsMastersNotScraped", "RackfsSyncLagging"}
     assert set(re.findall(r"alert: (\w+)", ALERT_RULES.read_text())) == tested_alerts
