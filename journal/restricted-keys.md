@@ -14,9 +14,9 @@ another team lose the earlier file too. Only the chosen options were built.
 An append keeps the earlier bytes, but not their length, and a rename or `chmod` loses other facts that a recovery needs. A copy before each would charge a file that a mount writes in n
 commits n times. A table of the files that each session is writing would be new replicated state. Sessions and versions draw from one counter, so no state is needed: the copy is omitted
 if the content is newer than the session and the file has changed in the last minute. Every change that advances that time makes a copy first, so a key cannot bring an old file into that
-window. That is why `undelete` makes one too, and why a file in the trash cannot be changed.
+window. That is why a file in the trash cannot be changed. At first the key could undelete, which left a copy. A model-labelled review used that to make the oldest version the newest entry, so it is refused.
 
-The copy is made in one place, before the operation, and released if that fails. Hooks in the six operations would each need a second check of the quota.
+The copy is made in one place, before the operation, and released if that fails. Hooks in the five operations would each need a second check of the quota.
 
 A recovery must take the oldest entry of a path, because an attacker writes twice. `undelete -r` took the newest, so it got `--oldest`.
 

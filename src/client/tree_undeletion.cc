@@ -28,6 +28,10 @@ struct Candidate {
   bool is_restored = false;
 };
 
+bool IsBlocked(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) || GetReason(status) == ErrorReason::kNotDirectory;
+}
+
 class TreeUndeletion {
  public:
   TreeUndeletion(ClientCore& core, std::string path, UndeleteTreeOptions options)
@@ -141,25 +145,45 @@ class TreeUndeletion {
     // With a path, each call would list the trash again to check the id.
     const UndeleteOptions options = {candidate->trash_id, GetDestination(path)};
     absl::Status status = (co_await core_.Undelete(/*path=*/"", options)).status();
-    // A restored ancestor has brought back a later version of the entry.
-    if (options_.selects_oldest && absl::IsAlreadyExists(status) && candidate->has_files &&
+    if (options_.selects_oldest && IsBlocked(status) &&
         std::ranges::any_of(ListAncestors(path), &Candidate::is_restored)) {
-      status = co_await core_.Remove(options.destination, {.recursive = true});
+      status = co_await RemoveLaterEntries(options.destination, candidate->has_files);
       if (status.ok()) status = (co_await core_.Undelete(/*path=*/"", options)).status();
     }
     if (status.ok()) {
       candidate->is_restored = true;
       ++result_.restored_count;
-    } else if (absl::IsAlreadyExists(status) || GetReason(status) == ErrorReason::kNotDirectory) {
+    } else if (IsBlocked(status)) {
       RecordConflict(path, *candidate);
     } else if (failure_.ok() || GetReason(status) == ErrorReason::kOutcomeUnknown) {
       failure_ = AddContext(status, "cannot restore " + path);
     }
   }
 
+  // Moves to the trash what a restored ancestor has brought back at `destination`, or as a file in
+  // place of one of its parents. An empty directory displaces no other directory.
+  Task<absl::Status> RemoveLaterEntries(std::string destination, bool has_files) {
+    CO_ASSIGN_OR_RETURN(const PathComponents components, SplitPath(destination));
+    for (size_t depth = destination_root_.size(); depth <= components.size(); ++depth) {
+      const bool removes_any = has_files && depth == components.size();
+      const RemoveOptions options = {
+          .recursive = removes_any,
+          .expected_kind = removes_any ? EntryKind::kAny : EntryKind::kFile};
+      const absl::Status status =
+          co_await core_.Remove(JoinPath(std::span(components).first(depth)), options);
+      if (!status.ok() && !absl::IsNotFound(status) &&
+          GetReason(status) != ErrorReason::kIsDirectory) {
+        co_return status;
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
   // An entry that conflicts with a restored ancestor is an older version of a part of that.
   void RecordConflict(const std::string& path, const Candidate& candidate) {
-    if (candidate.has_files && std::ranges::none_of(ListAncestors(path), &Candidate::is_restored)) {
+    if (candidate.has_files &&
+        (options_.selects_oldest ||
+         std::ranges::none_of(ListAncestors(path), &Candidate::is_restored))) {
       result_.conflicts.push_back({candidate.trash_id, path});
     }
   }

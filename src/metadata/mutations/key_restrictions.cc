@@ -68,22 +68,18 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, const proto::KeyOp
   // The copy precedes the operation, whose own check of the quota then includes it.
   const TeamId team_id = tables_.inodes.LocateInode(*slot).team_id;
   RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {}, tables_.inodes[*slot].GetUsage()));
-  Request pinned_request;
-  if (request.has_undelete()) {
-    // The copy would be the newest entry at the path.
-    pinned_request = request;
-    pinned_request.mutable_undelete()->set_trash_id(tables_.inodes.GetFileId(*slot));
-  }
   const InodeSlot copy = tables_.copier.CopyInode(*slot, /*sequence=*/0);
   tables_.inodes.GetMutable(copy).parent = kRootSlot;
   tree_.TrashInode(copy, GetInodePath(tables_, *slot), team_id);
-  const absl::Status status = Execute(request.has_undelete() ? pinned_request : request);
+  const absl::Status status = Execute(request);
   if (!status.ok()) tree_.ReleaseInode(copy);
   return status;
 }
 
 absl::Status Mutation::CheckNoPurge(const Request& request) const {
   if (request.has_purge_trash()) return MakePurgeError("purge the trash");
+  // That would take the oldest version of a path out of the trash, where a recovery looks for it.
+  if (request.has_undelete()) return MakePurgeError("undelete");
   if (request.remove().purge()) {
     // The S3 gateway purges empty directories.
     ASSIGN_OR_RETURN(
@@ -93,37 +89,17 @@ absl::Status Mutation::CheckNoPurge(const Request& request) const {
       return MakePurgeError("bypass the trash");
     }
   }
+  if (!request.has_rename()) return absl::OkStatus();
   // The keys of another team could purge what they receive.
-  TeamId source_team_id = caller_;
-  const std::string* destination = nullptr;
-  if (request.has_rename()) {
-    ASSIGN_OR_RETURN(
-        const ResolvedPath source,
-        ResolvePath(tables_, caller_, request.rename().source(), proto::ACCESS_LEVEL_WRITE));
-    source_team_id = source.team_id;
-    destination = &request.rename().destination();
-  } else if (request.has_undelete()) {
-    ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request.undelete()));
-    const Detachment& entry = *tables_.inodes[slot].GetDetachment();
-    source_team_id = entry.team_id;
-    destination =
-        request.undelete().destination().empty() ? &entry.path : &request.undelete().destination();
-  }
-  if (destination == nullptr) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const ResolvedPath path,
-                   ResolvePath(tables_, caller_, *destination, proto::ACCESS_LEVEL_WRITE));
-  return path.team_id == source_team_id ? absl::OkStatus()
-                                        : MakePurgeError("move an entry to another team");
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolveWritablePath(request.rename().source()));
+  ASSIGN_OR_RETURN(const ResolvedPath destination,
+                   ResolveWritablePath(request.rename().destination()));
+  return source.team_id == destination.team_id ? absl::OkStatus()
+                                               : MakePurgeError("move an entry to another team");
 }
 
 absl::StatusOr<std::optional<InodeSlot>> Mutation::FindEndangeredFile(
     const Request& request) const {
-  if (request.has_undelete()) {
-    // The restored file would count as being written.
-    ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request.undelete()));
-    if (tables_.inodes[slot].IsDirectory()) return std::nullopt;
-    return slot;
-  }
   const std::optional<proto::FileReference> reference = FindChangedEntry(request);
   if (!reference) return std::nullopt;
   ASSIGN_OR_RETURN(const ResolvedFile file,

@@ -38,7 +38,7 @@ TEST_F(KeyRestrictionsTest, AppendsShareACopyUntilTheyPauseForAMinute) {
   EXPECT_EQ(CountTrashEntries(), 2);
 }
 
-TEST_F(KeyRestrictionsTest, UndeletionLeavesACopyInTheTrash) {
+TEST_F(KeyRestrictionsTest, LeavesTheTrashAsItIs) {
   AddKey("options {forbids_purge: true}");
   const FileId file_id = PutFile("/video/file", 10)->file_id();
   ASSERT_OK(Mutate("remove {path: '/video/file'}"));
@@ -46,7 +46,7 @@ TEST_F(KeyRestrictionsTest, UndeletionLeavesACopyInTheTrash) {
       Mutate(StrFormat("truncate {file {file_id: %d allows_deleted: true} size: 20}", file_id)),
       HasCode(StatusCode::kPermissionDenied));
 
-  EXPECT_EQ(Mutate("undelete {path: '/video/file'}")->file().file_id(), file_id);
+  EXPECT_THAT(Mutate("undelete {path: '/video/file'}"), HasCode(StatusCode::kPermissionDenied));
   EXPECT_EQ(CountTrashEntries(), 1);
 }
 

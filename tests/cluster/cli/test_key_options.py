@@ -68,7 +68,7 @@ def test_no_purge_key_cannot_empty_or_bypass_the_trash(team, add_team):
     for arguments in (("trash", "purge", "./"), ("rm", "--purge", "./directory/file"),
                       ("rm", "-r", "--purge", "./directory"),
                       ("mv", "./directory", f"/{other_name}/taken"),
-                      ("undelete", "./deleted", "--to", f"/{other_name}/taken")):
+                      ("undelete", "./deleted", "--to", "./elsewhere")):
         assert "--no-purge" in key.get_error(*team.expand_paths(arguments))
     assert key.try_command("write", "--offset=0", "-", f"{team.root}/directory",
                            stdin=b"1").returncode == 1
@@ -181,6 +181,23 @@ def test_key_with_a_path_reaches_nothing_else(team, gateway):
                     f"{team.root}/copy")
     mirror.run_sync()
     mirror.check_equal_trees()
+
+
+@pytest.mark.parametrize("later_changes", [
+    [], [("put", "-", "./tree/data")], [("put", "-", "./tree/data"), ("rm", "./tree/data")],
+    [("put", "--parents", "-", "./tree/data/a/inner")]])
+def test_oldest_versions_displace_what_has_taken_their_paths(team, later_changes):
+    paths = [f"{team.root}/tree/data/{name}" for name in "ab"]
+    for path in paths:
+        team.owner.run_command("put", "--parents", "-", path, stdin=b"original")
+    key = team.create_key("--no-purge")
+    for change in (*(("rm", path) for path in paths), ("rm", "-r", "./tree/data"), *later_changes,
+                   ("rm", "-r", "./tree")):
+        key.run_command(*team.expand_paths(change), stdin=b"garbage")
+
+    team.owner.run_command("undelete", "-r", "--oldest", f"{team.root}/tree")
+
+    assert [team.owner.read_file(path) for path in paths] == [b"original"] * 2
 
 
 @pytest.mark.programs
