@@ -92,9 +92,9 @@ ReadWindow::Fetch ReadWindow::StartFetch(DiskId disk_id, uint64_t length) {
 
 void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes) {
   pending_bytes_ -= fetch.length;
-  if ((pending_bytes_by_disk_[fetch.route.disk_id] -= fetch.length) == 0) {
-    pending_bytes_by_disk_.erase(fetch.route.disk_id);
-  }
+  const auto entry = pending_bytes_by_disk_.find(fetch.route.disk_id);
+  entry->second -= fetch.length;
+  if (entry->second == 0) pending_bytes_by_disk_.erase(entry);
   rate_.FinishRequest(fetch.request, received_bytes, context_.runtime.GetTime());
   if (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes) {
     SetWidth(
