@@ -15,7 +15,7 @@ names the server's configured bandwidth, and the width is a function of the pres
 - **Writes:** rate / (0.7 × path rate). Unless a credit reported congestion in the last 2 s, up to three more, but at most twice as many.
 
 While paths deliver more than that fraction, the width grows geometrically. At the client's link or on a busy cluster they deliver less, and it shrinks. There is no state to go stale.
-The path rate is the configured one, or 4 MiB per round trip if that is lower, or the best measured one on flash, where the configuration is often too low.
+The path rate is the configured one, or 3 MiB per round trip if that is lower, or the best measured one on flash, where the configuration is often too low.
 The rate is sampled like that of BBR, as the bytes that all requests delivered during one request, so it needs no time constant and ignores idle time.
 
 ## Steps
@@ -53,8 +53,37 @@ A sequential writer must hold one stripe for each chain. Simulated as above:
 | `put`, in segments | 56 MiB for each chain | 861 to 945 | 22 to 24 | 1.3 kB |
 
 Memory is calculated from 56 bytes for a chunk and 20 for an extent. A stream of 0.3.0 had stripes of 32 MiB (2.6 kB), and its `put` one extent for each chunk (0.9 kB).
-Stripes of 8 MiB would multiply the masters' memory by 2.5 or more, against a budget of a quarter, so deeper buffers won. The commit "Try stripes of 8 MiB in a shallow window" has the first row.
+Stripes of 8 MiB would multiply the masters' memory by 2.5 or more, against a budget of a quarter, so deeper buffers won. The commit "Try stripes of 8 MiB in a shallow window" rebuilds the first row; it writes 618 to 768 MB/s in 351 to 356 extents.
 
-The budget holds for streams, and for `put` from about 8 GiB on, where its one partly filled chunk and two extents for each worker stop mattering. It does not hold
+The budget holds for streams, and for a large `put`: 10 GiB took 44 chunks and 54 extents, 17% more memory than 40 of each. A smaller file exceeds it by its partly filled chunk and two extents for each worker. It does not hold
 for a mount that writes faster than one chain: that had one extent for each chunk and now has the stripes of a stream, up to 216 instead of 76 bytes for 256 MiB. Stripes of 128 MiB
 would meet it, but eleven of them exceed the memory option. One record for a run of round-robin stripes would, at the price of a new extent format and of a fixed order of chains.
+
+## Real processes
+
+`bench/main_job/run.py . ceph --scenario wide --one-file-mib 3400` with d2f27fa9, on a host that other machines contended for. MB/s of two runs; a third exceeded the harness's 170 s, for an unknown reason.
+
+| | Library | `put`; `get` | Pipe; `cat` of it | `cat` after `put` | Mount | S3, 16 parts of 64 MiB; one GET | Ceph |
+|---|---|---|---|---|---|---|---|
+| Write (goal 800) | 563, 611 | 459, 564 | 607, 624 | | 565, 573 | 600, 567 | 276, 294 |
+| Read (goal 1,000) | 1,023, 1,035 | 984, 1,034 | 985, 960 | 855, 816 | 716, 778 | 748, 807 | 751, 796 |
+
+With `--scenario distant`, three runs gave 213 to 380 for `put`, 216 to 442 for a pipe, 467 to 773 for `get`, and 299 to 610 for `cat`. The goal is 600.
+
+Traces of single runs on a busy machine showed `put` at 1,000 to 1,180 MB/s for half of its time, and four causes of the difference. Each was changed after the table, and **none of those changes has been timed**
+on an idle machine. In the simulator they gave 884 to 989 for a stream and 930 to 947 for `put`.
+
+| Cause | Change |
+|---|---|
+| A new segment started while the previous one drained, so 13 chains shared 40 disks, some at 40 MB/s | A closing writer still counts, and a pooled chunk that shares a disk with a stream is released |
+| A source on tmpfs is read twice, which took 1.1 of 5.2 s | Four threads share the second pass |
+| At 30 ms, two chains with the same first server shared a connection half of the time | A chain takes the least used of four connections |
+| A read-ahead of one second barely reached the next extent | Two seconds for a wide read |
+
+On 20 servers with 100 Mbit/s, a pipe writes 4.6 links instead of 2.4 (goal 5), and `cat` reads 13 instead of 1.8 (one run before, four after, on a busy machine).
+
+## Open
+
+- At 30 ms, the first acknowledgement takes half a second, and the client's own credits make ten servers report congestion, which narrowed one `put` from 13 chains to 7.
+- The last stripes of a stream cannot move to idle chains, so one slow chain delays the end.
+- A client that its own 1 Gbit/s link limits still uses three chains, and buffers more than it needs.

@@ -30,4 +30,8 @@ separate connection for redirected pieces, and failures in the order of the call
 The change passed the simulated test, but did nothing for the real runs (`streams_on_busy_links.py`), and three of those were slower than any without it. It was withdrawn. The simulator
 has no TCP congestion control or packet loss, which is an untested guess at the difference.
 
+**With wide transfers.** The window is now at most one second of the stream's rate, in whole pieces, and a piece takes at most 50 ms of the server's bandwidth. Pieces of 4 MiB
+had caused gaps of 5.6 and 9.8 s in two real runs, long after the fault. Eight simulated start times give 3.5 to 4.6 s. Probing the replicas again after a piece of over 2 s made that worse (3.8 to 6.3 s).
+Three real runs on a machine with a load of 110 gave 5.0, 5.3 and 6.1 s, so the bound is still missed. In three earlier ones, the gaps after the fault were at most 3.9 s, and the longer ones preceded it.
+
 **What remains.** A server could send the oldest piece of each stream first, so that a redirected piece does not wait behind read-ahead.
