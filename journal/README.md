@@ -39,6 +39,8 @@ current product.
 - [Batching the requests of masters](master-batching.md)
 - [The request path of the masters at 12,000 chunkservers](master-request-path.md)
 - [The background work of a master at 12,000 chunkservers](master-background-work.md)
+- [Reconciliation, scrubbing and stalls with 43,200 disks](large-fleet-control.md)
+- [Loading the namespace on all cores](parallel-load.md)
 - [Starting a full-size master](master-start-time.md)
 - [Wear of the masters' disks](master-disk-wear.md)
 - [Tens of thousands of clients](many-clients.md)
@@ -48,6 +50,8 @@ current product.
 
 - [Chunk table: slots, byte reference counts and logged repair tasks](chunk-table.md)
 - [Extents in shared segments, and the cost of a stat](extent-segments.md)
+- [The memory of a small file](small-inodes.md)
+- [Keys that cannot destroy data, and read-only snapshots](restricted-keys.md)
 - [Tree snapshots and recursive deletes without stalls](tree-snapshots.md)
 - [Keeping one team from exhausting the masters](metadata-budget.md)
 - [Compaction as a client of the write path](compaction.md)
@@ -59,6 +63,7 @@ current product.
 - [How the log stores stripes](stripe-table.md)
 - [Parity above the three copies](parity.md)
 - [Zones, and one redundancy policy](zones.md)
+- [Placement of stripes, and active copysets](stripe-placement.md)
 - [Copysets without stored state](placement.md)
 - [The scatter width, and the growth of copysets](durability.md)
 - [Scheduling repairs](repair-scheduling.md)
@@ -73,6 +78,7 @@ current product.
 
 - [Replica format](replica-format.md)
 - [Refusing an overload that many clients cause together](request-admission.md)
+- [A block cache, and temporary copies of popular files](popular-files.md)
 - [Chain against client fan-out, and the frame size](replication-topology.md)
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
@@ -104,6 +110,7 @@ current product.
 - [Parallel transfers of one file with bounded memory](client-parallel-transfers.md)
 - [put and get](local-transfers.md)
 - [Repeated tree copies, holes and digests](tree-updates.md)
+- [How many disks one transfer uses](wide-transfers.md)
 - [What a mirror needs from the masters](mirroring.md)
 - [Superseded writers](superseded-writers.md)
 
