@@ -40,7 +40,12 @@ mapped slot zero to zero, which hid its loss from the ranges; the test on a real
 
 4,096 concurrent requests allowed 2,360 replicas/s. Raising the limit had cost half of the loop, and each pending call woke once a second to check its
 server's registration. One task now checks the oldest call of each server, and every disk may have a request. One request for all disks of a server was not
-built. **The new rate and its share of the loop have not been measured.**
+built. In one run without stripes, with a period that needs 7,000 replicas/s, the rate reached 7,166/s after 100 s. The leader's loop
+was 46% busy, against 18% in an earlier run without scrubbing. **The target of 6,000/s in 15% of the loop is not shown.** A fifth of the loop's time was the refresh of the
+servers, and much of the rest the requests themselves, so one request for each server is the next step.
+
+With the generated stripes, the same run copied about 150 replicas/s although no chunk was under-replicated. Those stripes consist of consecutive
+chunks wherever they are, so the leader probably spreads their members. The scenario `pause_rebalancing` is meant to exclude such moves.
 
 ## Stalls
 
