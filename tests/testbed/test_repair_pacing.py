@@ -18,7 +18,9 @@ pytestmark = [pytest.mark.timed, pytest.mark.root]
 FIFO_TOPOLOGY = Topology(host_bandwidth=50 * MEGABIT, rack_bandwidth=100 * MEGABIT)
 QUEUED_TOPOLOGY = replace(FIFO_TOPOLOGY, has_repair_queue=True)
 DEAD_TIMEOUT_SECONDS = 3
-SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s"}
+# The meter takes every fetch between chunkservers for repair, so clients must cause none.
+SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
+            "chunkserver.cache_size": "0B"}
 MAX_FAILOVER_SECONDS = 3
 MIN_SATURATION = 0.8
 # The load that saturates the uplinks uses about seven cores.
