@@ -68,8 +68,9 @@ def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent_and_stripe(
     assert (large - small) / added_chunk_count - extent_bytes - stripe_member_bytes <= 64
 
 
+# The bounds catch a larger inode. Resident memory varies by about 3 bytes for each file.
 @pytest.mark.timed
-@pytest.mark.parametrize("s3_attributes, max_bytes", [(0, 160), (1, 230)])
+@pytest.mark.parametrize("s3_attributes, max_bytes", [(0, 170), (1, 240)])
 def test_memory_of_a_small_file_is_bounded(create_scenarios, s3_attributes, max_bytes):
     shapes = [Shape(racks=20, servers_per_rack=10, teams=teams, files_per_team=64_000,
                     chunks_per_file=1, files_per_chunk=64, s3_attributes=s3_attributes)

@@ -22,8 +22,9 @@ std::optional<std::string> FindMissingParity(const proto::ClusterStatus& status)
   if (!status.has_parity()) return "the leader runs a release without parity";
   const proto::ClusterStatus::Parity& parity = status.parity();
   if (parity.chunks_without_parity() == 0) {
-    if (!parity.is_counting()) return std::nullopt;
-    return "the leader is still counting the chunks";
+    if (parity.is_counting()) return "the leader is still counting the chunks";
+    if (parity.is_spread_pending()) return "members of a stripe still share their servers";
+    return std::nullopt;
   }
   return absl::StrFormat("found %s (%s) without parity%s",
                          FormatCount(parity.chunks_without_parity(), "chunk"),

@@ -131,6 +131,8 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   status.mutable_chunks()->set_open(context_.GetState().GetOpenChunks().size());
   parity_census_.FillStatus(*status.mutable_parity());
   status.mutable_parity()->set_inactive_reason(encoding_state_.inactive_reason);
+  status.mutable_parity()->set_is_spread_pending(
+      stripe_spreads_.IsSpreadPending(rebalancer_.GetStripeSpreader().GetSettledCount()));
   if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
     status.mutable_parity()->set_tolerated_server_failures(CountToleratedServerFailures(*spread));
   }

@@ -150,13 +150,12 @@ def test_data_of_three_servers_gets_wide_stripes_after_a_growth(cluster):
     for rack in added_racks:
         cluster.run_command("drain", "--cancel", rack)
 
-    cluster.run_command("wait-healthy", "--encoded", "--for=0s")
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=3m")
 
     parity = cluster.get_report("status")["parity"]
     assert parity["overhead_bytes"] <= 0.1 * parity["bytes_with_parity"]
     # One move leads to only 18 other server sets, so some members need two.
-    wait_until(lambda: cluster.get_report("status")["parity"]["tolerated_server_failures"] == 3,
-               timeout_seconds=180)
+    assert parity["tolerated_server_failures"] == 3
 
 
 def test_purge_frees_most_space_after_a_shrink_below_the_size_for_parity(cluster):

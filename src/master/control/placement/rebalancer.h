@@ -29,6 +29,7 @@ class Rebalancer {
   Task<> Run();
 
   const ZoneSpreader& GetZoneSpreader() const { return zone_spreader_; }
+  const StripeSpreader& GetStripeSpreader() const { return stripe_spreader_; }
 
  private:
   struct Balance {

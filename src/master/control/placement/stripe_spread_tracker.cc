@@ -107,6 +107,16 @@ std::optional<StripeSpread> StripeSpreadTracker::GetWeakestSpread() const {
   return new_spread;
 }
 
+bool StripeSpreadTracker::IsSpreadPending(size_t settled_count) const {
+  const std::optional<StripeShape> shape = GetCapacity().ChooseShape();
+  if (!shape || context_.GetState().GetStripes().GetStripeCount() == 0) return false;
+  const auto get_count = [&](StripeSpread spread) {
+    return weak_stripe_counts_[static_cast<size_t>(spread)];
+  };
+  return !has_measured_all_ || get_count(StripeSpread::kNone) > 0 ||
+         get_count(StripeSpread::kDecodableServerSets) > settled_count;
+}
+
 Task<bool> StripeSpreadTracker::MeasureChangedStripes() {
   // Stripes that keep changing must not prolong this call without end.
   for (size_t count = changed_stripe_ids_.size(); count > 0 && context_.IsActive(); --count) {

@@ -47,6 +47,10 @@ class StripeSpreadTracker final : public DestinationAdvisor {
   // to a second late. Returns nullopt until all stripes have been measured, or if there is none.
   std::optional<StripeSpread> GetWeakestSpread() const;
 
+  // True if a stripe is unmeasured or does not survive three servers, or if more than
+  // `settled_count` stripes have two members on one server set.
+  bool IsSpreadPending(size_t settled_count) const;
+
  private:
   // Returns false if the term has ended.
   Task<bool> MeasureChangedStripes();

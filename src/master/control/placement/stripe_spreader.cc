@@ -1,6 +1,7 @@
 #include "master/control/placement/stripe_spreader.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rackfs {
 namespace {
@@ -15,14 +16,21 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
     const auto entry = spreads_.GetWeakStripes().lower_bound(next_stripe_id_);
     if (entry == spreads_.GetWeakStripes().end()) {
       next_stripe_id_ = 0;
+      settled_count_ = std::exchange(pass_settled_count_, 0);
       break;
     }
     next_stripe_id_ = entry->first + 1;
     const Stripe* stripe = context_.GetState().GetStripes().FindStripe(entry->first);
+    if (stripe == nullptr) continue;
+    const StripeSpread spread = entry->second;
+    const StripeSpread target_spread =
+        spreads_.GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
+    if (spread >= target_spread) {
+      if (spread == StripeSpread::kDecodableServerSets) ++pass_settled_count_;
+      continue;
+    }
     // Two moves in one stripe could choose the same destination, or both resolve one conflict.
-    if (stripe == nullptr ||
-        entry->second >= spreads_.GetCapacity().GetTargetSpread(stripe->chunk_ids.size()) ||
-        !std::ranges::all_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
+    if (!std::ranges::all_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
           return tracker_.IsChunkOrdinary(chunk_id);
         })) {
       continue;
@@ -33,9 +41,9 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
       });
     };
     // If many members share one server set, the free sets can be two moves away.
-    if (!request_move(spreads_.GetCapacity().GetTargetSpread(stripe->chunk_ids.size())) &&
-        entry->second == StripeSpread::kNone) {
-      request_move(StripeSpread::kDecodableServerSets);
+    if (!request_move(target_spread)) {
+      if (spread == StripeSpread::kNone) request_move(StripeSpread::kDecodableServerSets);
+      if (spread == StripeSpread::kDecodableServerSets) ++pass_settled_count_;
     }
     if (!co_await context_.EndSlice()) break;
   }

@@ -17,6 +17,9 @@ class StripeSpreader {
   // Examines a bounded number of stripes, or stops once `max_move_count` moves are pending.
   Task<> RequestMoves(size_t max_move_count);
 
+  // The stripes with two members on one server set for which the last pass had no move.
+  size_t GetSettledCount() const { return settled_count_; }
+
  private:
   // Returns true if it has requested a move of the member.
   bool RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target);
@@ -26,6 +29,8 @@ class StripeSpreader {
   const StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
   StripeId next_stripe_id_ = 0;
+  size_t settled_count_ = 0;
+  size_t pass_settled_count_ = 0;
 };
 
 }  // namespace rackfs
