@@ -1,0 +1,79 @@
+# Scenarios of the main job's benchmark
+
+## Problem and method
+
+`bench/main_job` could not measure the mount, S3, a transfer during a repair or the time to a refusal. `--scenario` adds them on the same
+emulated hardware. Every byte is verified. S3 parts use presigned URLs, to keep boto3's hashing and copying out of the timed path.
+
+The runs used virtual machines with 32 AMD EPYC cores and seeds 1 to 3, and alternated within each table. Cells list every run in order.
+*CPU wait* is the time for which the virtual CPUs waited for their host. The files of the main job were smaller than the reference 1 GiB, and
+the repairs shorter than two minutes, so that six runs took about 20 minutes. The scenarios `dense` and `dense-transfer` have never been run.
+
+## Degraded goodput
+
+`run.py . --file-mib SIZE --degraded RATE`. Every repair kept its bound, and used at most 24.2% of a link.
+
+| Commit | MiB; MB/s | p99, ms | Longest wait, s | Refused | Repair, s | CPU wait, s |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 576; 540 | 956, 789, 873 | 1.6, 1.4, 1.7 | 0 | 107, 108, 106 | 1.5, 1.3, 1.8 |
+| 6cce2529 | 576; 540 | 996, 834, 887 | 1.9, 1.6, **2.2** | 0 | 103, 106, 103 | 1.0, 1.9, 1.8 |
+
+| Commit | MiB; MB/s | p99, ms | Longest wait, s | Refused | Repair, s | CPU wait, s |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 400; 560 | 939, 889, 959 | 1.4, 1.6, 2.0 | 0 | 84, 85, 83 | 2.8, 0.9, 0.8 |
+| 8681329a | 400; 560 | 990, 891, 990 | 1.9, 1.7, 1.8 | 0 | 86, 80, 79 | 1.3, 0.9, 0.7 |
+
+The newer commit's p99 is 0 to 6% higher in all six pairs, although the ranges overlap. The cause was not examined. Short repairs favor both: the 20 s before
+the repair starts are a quarter of the run, and 0.2.0 missed 560 MB/s with files of 1 GiB.
+
+## Parity and overload
+
+Commit 41e5dbb7, files of 512 MiB. With `parity.enable=true` and `parity.interval=10s`, the loads were 95% of those without.
+
+| Parity | Fault-free MB/s: p99, ms | Degraded MB/s: p99, ms | Refused | CPU wait, s |
+|---|---|---|---|---|
+| Off | 750: 614, 654, 648 | 540: 859, 863, 867 | **2, 3**, 0 | 3.5, 2.7, 1.3 |
+| On | 712: 527, 554, 592 | 513: 818, 792, 805 | 0, **7**, 0 | 1.3, 1.2, 3.9 |
+
+No stripe was committed in any run, so this shows the cost of the throttled encoder, and not its progress. The refusals were a regression of the
+new admission, which de15f294 and 4ef9ef84 changed. One run of `--scenario overload --file-mib 512 --step-seconds 15`, before that change:
+
+| Offered MB/s | Goodput | Admitted p99; maximum, ms | Refused | Refusal p99; maximum, ms |
+|---|---|---|---|---|
+| 700 | 625 | 1,377; 2,408 | 243 of 2,538 | 25; 345 |
+| 1,120 | 610 | 1,330; 2,145 | 1,712 of 3,996 | 24; 276 |
+| 2,800 | 638 | 1,467; 2,170 | 7,708 of 10,066 | 18; 395 |
+
+## Single transfers
+
+`--scenario wide` and `distant`, in MB/s. **The host was contended in both series**, most in the runs of the newer commits.
+
+| `--one-file-mib 2800` | 0.3.0 | 1f75559a |
+|---|---|---|
+| CPU wait, s | 115, 42, 7 | 344, 61, 198 |
+| Library write | 188, 207, 203 | 542, 692, 650 |
+| Library read | 384, 383, 402 | 1,009, 1,021, 997 |
+| `put` | 244, 258, 266 | 501, 629, 649 |
+| `get` | 399, 554, 528 | 994, 1,004, 997 |
+| `cat` | 320, 301, 316 | 822, 824, 841 |
+| `put` from a pipe; its `cat` | | 471, 440, 650; 898, 787, 969 |
+| Mount: write; read | | 416, 495, 580; 638, 808, 803 |
+| S3: 16 parts of 64 MiB at a time; GET | | 473, 626, 611; 733, 850, 691 |
+| 64 readers of 256 MiB | 752, 783, 761 | 1,936, 3,073, 1,640 |
+| 30 ms away: `put`; `get`; `cat` | | 227, 314, 156; 743, 725, 240; 355, 616, 362 |
+
+| `--one-file-mib 3400`; 2400 at 30 ms | Ceph 16 | d2f27fa9 |
+|---|---|---|
+| CPU wait, s | 1,040, 305, 10 | 1,686, 166, 46 |
+| Library write | 175, 276, 294 | -, 563, 611 |
+| Library read | 447, 751, 796 | -, 1,023, 1,035 |
+| `put`; `get`; `cat` | | -, 459, 564; -, 984, 1,034; -, 855, 816 |
+| `put` from a pipe; its `cat` | | -, 607, 624; -, 985, 960 |
+| Mount: write; read | | -, 565, 573; -, 716, 778 |
+| S3: upload; GET | | -, 600, 567; -, 748, 807 |
+| 64 readers of 256 MiB | 693, 1,014, 1,258 | |
+| 30 ms away: `put`; `get`; `cat` | | 213, 380, 348; 467, 773, 670; 299, 299, 552 |
+| 30 ms away: `put` from a pipe; its `cat` | | 216, 442, 305; 526, 610, 603 |
+
+The first `wide` run of d2f27fa9 exceeded a timeout of 170 s and left no figures. Contention is the likely cause, but a stall is not excluded.
+The library's writes used 19 to 25 CPU seconds of the machine for each GiB, and left the disks 36 to 44% busy. Nothing was profiled.
