@@ -9,6 +9,7 @@ current product.
 ## Measurements and reviews
 
 - [The benchmark of the main job](main-job-benchmark.md)
+- [Single transfers, popular files and overload in the main job](main-job-scenarios.md)
 - [The main job on 100 machines](hundred-machines.md)
 - [Hardware that nobody tuned for](untuned-hardware.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)

@@ -56,3 +56,8 @@ chunks wherever they are, so the leader probably spreads their members. The scen
 - The late disks are found by server instead of by disk, ten times a second.
 
 The gain of these has not been measured. The summary still visits every disk once a second without yielding.
+
+## Counting the lost replicas in a test
+
+The test of one lost replica on each of 200 disks found 199 in 1 of 48 runs. Two losses in one chunk have about that chance, but that was a wrong guess: with 1,500 chunks, which makes such
+pairs common, 30 of 30 runs found 200 while rebalancing was paused. With rebalancing, 8 of 30 found 199 and 3 found 201. The test now pauses it for that phase. Which step of a move changes the count was not traced.

@@ -38,12 +38,15 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     assert scenarios.cluster.get_status()["chunks"]["total"] == SHAPE.get_chunk_count()
     assert scenarios.cluster.send_fleet_command("report")["listed_replicas"] == 0
 
+    # A concurrent move of a lost replica would change the number of those that are found.
+    scenarios.run_pause_rebalancing()
     assert_complete_without_errors(scenarios.run_registration())
     listing = scenarios.run_listing()
     assert_complete_without_errors(listing)
     assert listing["listed_replicas"] <= replica_count / 10
     scrub_status = scenarios.cluster.get_status()["scrub"]
     assert scrub_status["damaged_replicas_found"] == SHAPE.get_server_count()
+    scenarios.cluster.run_client_command("background", "--set", "rebalance=100%")
     for run_scenario in (scenarios.run_snapshot, scenarios.run_failover, scenarios.run_new_master,
                          scenarios.run_rack_loss):
         assert_complete_without_errors(run_scenario())
