@@ -152,10 +152,16 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
   co_return PartCheck{std::move(problems)};
 }
 
+void MergePartCheck(const PartCheck& found, PartCheck& check) {
+  check.problems.insert(check.problems.end(), found.problems.begin(), found.problems.end());
+  if (!found.missing_answer.ok() && !IsOverloaded(check.missing_answer)) {
+    check.missing_answer = found.missing_answer;
+  }
+}
+
 Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool verify_data,
                               bool asks_suspect_replicas) {
   PartCheck check;
-  std::vector<ReplicaProblem>& problems = check.problems;
   std::vector<Task<PartCheck>> verifications;
   for (int index = 0; index < part.extent->replicas_size(); ++index) {
     const proto::ReplicaLocation& replica = part.extent->replicas(index);
@@ -165,14 +171,11 @@ Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool veri
     if (info.state == "suspect" ? asks_suspect_replicas : verify_data || is_unconfirmed) {
       verifications.push_back(VerifyReplica(context, part, index, verify_data));
     } else if (info.state != "good") {
-      problems.push_back(MakeProblem(part, part.range, info, info.state));
+      check.problems.push_back(MakeProblem(part, part.range, info, info.state));
     }
   }
   for (const auto& found : co_await WaitForAll(context.runtime, std::move(verifications))) {
-    problems.insert(problems.end(), found.problems.begin(), found.problems.end());
-    if (!found.missing_answer.ok() && !IsOverloaded(check.missing_answer)) {
-      check.missing_answer = found.missing_answer;
-    }
+    MergePartCheck(found, check);
   }
   co_return check;
 }
@@ -221,16 +224,37 @@ bool HasUnreadableRange(const ExtentPart& part, const std::vector<ReplicaProblem
   return !check.lost_ranges.empty() || !check.unavailable_ranges.empty();
 }
 
-// The server of a suspect replica may be silent, so it is asked only if a range would count as
-// unreadable.
+bool HasReplicaInState(const ExtentPart& part, std::string_view state) {
+  return std::ranges::count(part.extent->replicas(), state, &proto::ReplicaLocation::state) > 0;
+}
+
+bool CanParitySupply(const proto::LocatedExtent& extent) {
+  return extent.parity_state() == proto::LocatedExtent::PARITY_STATE_DECODABLE ||
+         extent.parity_state() == proto::LocatedExtent::PARITY_STATE_REBUILDABLE;
+}
+
+// Only a range that would count as unreadable causes further requests: to suspect replicas, whose
+// servers may be silent, and to damaged ones, of which the masters do not know the intact blocks.
 Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
-  const PartCheck result =
+  PartCheck result =
       co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/false);
-  if (!HasUnreadableRange(part, result.problems) ||
-      std::ranges::count(part.extent->replicas(), "suspect", &proto::ReplicaLocation::state) == 0) {
+  if (HasReplicaInState(part, "suspect") && HasUnreadableRange(part, result.problems)) {
+    result = co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/true);
+  }
+  if (verify_data || !HasReplicaInState(part, "damaged") || CanParitySupply(*part.extent) ||
+      !HasUnreadableRange(part, result.problems)) {
     co_return result;
   }
-  co_return co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/true);
+  result = {};
+  for (uint64_t offset = 0; offset < part.range.length; offset += kMaxVerifiedBytes) {
+    const ExtentPart slice = {
+        part.extent,
+        {part.range.offset + offset, std::min(kMaxVerifiedBytes, part.range.length - offset)}};
+    MergePartCheck(co_await CheckReplicas(context, slice, /*verify_data=*/true,
+                                          /*asks_suspect_replicas=*/true),
+                   result);
+  }
+  co_return result;
 }
 
 // Returns the missing answer of a part if it is a refusal, or if a range would count as unreadable.
@@ -264,12 +288,11 @@ void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& p
 Task<> ClassifyByParity(const proto::LocatedExtent& extent, FileRange range, ExtentReader* reader,
                         std::vector<FileRange>& fallback, FileCheck& check) {
   if (reader == nullptr) {
-    const proto::LocatedExtent::ParityState state = extent.parity_state();
-    if (state == proto::LocatedExtent::PARITY_STATE_DECODABLE ||
-        state == proto::LocatedExtent::PARITY_STATE_REBUILDABLE) {
+    if (CanParitySupply(extent)) {
       AppendRange(range, check.recoverable_ranges);
     } else {
-      const bool may_return = state == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE;
+      const bool may_return =
+          extent.parity_state() == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE;
       AppendRange(range, may_return ? check.unavailable_ranges : fallback);
     }
     co_return;

@@ -85,4 +85,5 @@ def test_widely_shared_extent_leaves_a_damaged_chunk(small_disk_cluster):
 
     cluster.run_command("background", "--set", "rebalance=100%")
 
-    check_command_succeeds(cluster, "fsck", "/file")
+    cluster.run_command("fsck", "/file")
+    check_command_succeeds(cluster, "wait-healthy", "--timeout=1s")

@@ -104,6 +104,23 @@ def test_fsck_names_file_range_and_disks_of_lost_block(cluster, replica_files):
     cluster.run_command("fsck", "--deep", "/intact")
 
 
+def test_fsck_without_deep_reports_only_the_lost_blocks_of_a_chunk(cluster, replica_files):
+    # Compaction would move the intact file to another chunk.
+    cluster.run_command("background", "--set", "rebalance=0%")
+    cluster.run_command("snapshot", "/file", "/prefix")
+    cluster.run_command("truncate", "/prefix", "--size", DAMAGED_OFFSET - 2 * BLOCK_BYTES)
+    for replica_file in replica_files:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+    deep_report = json.loads(cluster.try_command("fsck", "--deep", "--json").stdout)
+    wait_until(lambda: cluster.get_report("status")["chunks"]["lost"] == 1)
+
+    report = json.loads(cluster.try_command("fsck", "--json").stdout)
+
+    assert [(file["path"], file["lost_ranges"]) for file in report["affected_files"]] == [
+        ("/file", deep_report["affected_files"][0]["lost_ranges"])]
+    cluster.run_command("fsck", "/prefix")
+
+
 # With more files than jobs and queue entries, the error also ends the traversal.
 @pytest.mark.parametrize("unreachable_count", [1, 40])
 def test_fsck_reports_a_loss_although_other_files_time_out(cluster, tmp_path, unreachable_count):
