@@ -1,4 +1,4 @@
-"""The removal of a trash entry without data, as docs/operations.md describes it."""
+"""The removal of a trash entry without data, as docs/recovery.md describes it."""
 
 import json
 import re
@@ -40,7 +40,7 @@ def test_documented_commands_purge_an_entry_of_a_team_at_its_quota(cluster, tmp_
     cluster.write_file("/team/other", bytes(60))
     report = json.loads(cluster.try_command("fsck", "--deep", "--json").stdout)
     [file] = [file for file in report["affected_files"] if file["lost_ranges"]]
-    manual = (REPOSITORY / "docs/operations.md").read_text()
+    manual = (REPOSITORY / "docs/recovery.md").read_text()
 
     for command in re.search(r"`(undelete [^`]+)`[^`]+`(rm [^`]+)`", manual).groups():
         command = command.replace("N", str(file["trash_id"])).replace("PATH", file["path"])

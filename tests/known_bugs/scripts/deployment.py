@@ -236,7 +236,7 @@ class Deployment:
         )
 
     def restore_masters(self, backup_path=None, survivor=None):
-        """Follows steps 1 to 3 of "Loss of a majority of the masters" in docs/operations.md."""
+        """Follows steps 1 to 3 of "Loss of a majority of the masters" in docs/recovery.md."""
         for name in self.masters:
             if name in self.processes:
                 self.stop_node(name, signal.SIGKILL)

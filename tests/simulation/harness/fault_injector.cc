@@ -370,7 +370,7 @@ void FaultInjector::RollBackAcceptor() {
   });
 }
 
-// Follows the procedure in docs/operations.md.
+// Follows the procedure in docs/recovery.md.
 Task<> FaultInjector::ReplaceMaster(Duration shutdown_delay) {
   ServerNode* old_master = &ChooseServer();
   while (!old_master->is_master) old_master = &ChooseServer();

@@ -4,7 +4,7 @@
 
 #include "simulation/harness/simulated_cluster.h"
 
-// The `master-state` procedures of docs/operations.md on a SimulatedCluster. Each runs the world.
+// The `master-state` procedures of docs/recovery.md on a SimulatedCluster. Each runs the world.
 
 namespace rackfs {
 
