@@ -71,6 +71,7 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
     "rackfs.proto.MutationRequest.create_key_with_options",
     "rackfs.proto.MutationRequest.hold_tree",
     "rackfs.proto.MutationRequest.refusal",
+    "rackfs.proto.MutationRequest.set_storage_class",
     "rackfs.proto.RegisterServer.zone",
     "rackfs.proto.Truncate.modification_time_unix_ns",
     "rackfs.proto.Truncate.set_attributes",

@@ -140,6 +140,9 @@ class MetadataState : public StateMachine {
   uint64_t ScanFiles(uint64_t cursor, size_t slot_count,
                      absl::FunctionRef<void(const proto::FileInfo&)> visitor) const;
 
+  // For the scans of the leader. Installing a snapshot invalidates the reference.
+  const metadata::Tables& GetTables() const { return *tables_; }
+
   // True if MaintainNamespace has released files to free, and no tree snapshot delays that.
   bool HasCollectableGarbage() const;
 

@@ -49,6 +49,8 @@ struct Tables {
   MemoryLedger inode_memory;
   TreeCopier copier{inodes, extents, cluster};
   uint64_t last_sequence = kInitialAdministratorKeyId;
+  // The sequence of the last SetStorageClass, or zero.
+  uint64_t storage_rule_version = 0;
 };
 
 }  // namespace rackfs::metadata

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "master/control/chunk_classes.h"
 #include "master/control/inventory/blocked_deletion_counter.h"
 #include "master/control/inventory/finding_collector.h"
 #include "master/control/inventory/inventory_reconciler.h"
@@ -54,6 +55,7 @@ class LeaderTerm final : public ClusterObserver {
   const ParityCensus& GetParityCensus() const { return parity_census_; }
   StripeSpreadTracker& GetStripeSpreads() { return stripe_spreads_; }
   EncodingState& GetEncodingState() { return encoding_state_; }
+  ChunkClasses& GetChunkClasses() { return chunk_classes_; }
   RepairDispatcher& GetDispatcher() { return dispatcher_; }
   RollbackDetector& GetRollbackDetector() { return rollback_detector_; }
 
@@ -112,6 +114,7 @@ class LeaderTerm final : public ClusterObserver {
   WritableSpaceCache writable_space_{context_};
   ParityCensus parity_census_{context_};
   EncodingState encoding_state_;
+  ChunkClasses chunk_classes_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.
   DiskList unreachable_disks_;
   DiskList late_disks_;

@@ -83,6 +83,7 @@ const google::protobuf::Message* FindAuditedOperation(const proto::MutationReque
     case Request::kCreateTeam:
     case Request::kRemoveTeam:
     case Request::kSetQuota:
+    case Request::kSetStorageClass:
     case Request::kSetGrant:
     case Request::kCreateAccessKey:
     case Request::kCreateReadOnlyKey:

@@ -19,13 +19,16 @@ ChunkOverhead ComputeOverhead(const ChunkRecord& record) {
   return {.chunk_count = 1,
           .open_chunk_count = record.is_sealed ? 0 : 1,
           .unreferenced_bytes =
-              static_cast<int64_t>(length - std::min(length, record.referenced_bytes))};
+              static_cast<int64_t>(length - std::min(length, record.referenced_bytes)),
+          .single_copy_bytes =
+              record.is_single_copy && record.referenced_bytes > 0 ? record.length : 0};
 }
 
 void ChangeOverhead(const ChunkOverhead& before, const ChunkOverhead& after, ChunkOverhead& total) {
   total.chunk_count += after.chunk_count - before.chunk_count;
   total.open_chunk_count += after.open_chunk_count - before.open_chunk_count;
   total.unreferenced_bytes += after.unreferenced_bytes - before.unreferenced_bytes;
+  total.single_copy_bytes += after.single_copy_bytes - before.single_copy_bytes;
 }
 
 void SetMembership(absl::btree_set<ChunkSlot>& slots, ChunkSlot slot, bool is_member) {
@@ -101,7 +104,7 @@ bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
 
 ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner,
                                 std::optional<uint64_t> seed) {
-  RACKFS_CHECK(disks.size() == kReplicaCount);
+  RACKFS_CHECK(disks.size() == kReplicaCount || disks.size() == 1);
   ChunkSlot slot = 0;
   if (reusable_slots_.empty()) {
     slot = records_.AddElement();
@@ -118,8 +121,10 @@ ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch
     generation = kMinRandomGeneration + HashReplica(*seed, slot) % kRandomGenerationCount;
   }
   record.tag = epoch << kGenerationBits | generation;
+  record.is_single_copy = disks.size() == 1;
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    record.first_replicas[index] = {.disk_index = disks[index]};
+    record.first_replicas[index] = {.disk_index =
+                                        index < disks.size() ? disks[index] : kUnusedDiskIndex};
   }
   owners_.GetMutable(slot) = owner;
   ChargeOwner(slot, {});
@@ -159,6 +164,13 @@ void ChunkTable::SetOwner(ChunkId chunk_id, TeamId owner) {
   const ChunkOverhead overhead = ComputeOverhead(records_[slot]);
   ChangeOverhead(overhead, {}, overheads_[std::exchange(owners_.GetMutable(slot), owner)]);
   ChangeOverhead({}, overhead, overheads_[owner]);
+}
+
+void ChunkTable::SetSingleCopy(ChunkId chunk_id, bool is_single_copy) {
+  const ChunkSlot slot = GetChunkSlot(chunk_id);
+  const ChunkRecord old_record = records_[slot];
+  records_.GetMutable(slot).is_single_copy = is_single_copy;
+  ChargeOwner(slot, old_record);
 }
 
 uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta) {

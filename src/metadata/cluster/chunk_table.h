@@ -82,6 +82,8 @@ struct ChunkOverhead {
   int64_t open_chunk_count = 0;
   // Committed bytes that exceed the referenced bytes of their chunk.
   int64_t unreferenced_bytes = 0;
+  // The length of the referenced chunks that have one copy.
+  int64_t single_copy_bytes = 0;
 };
 
 // The length, checksum, reference count and replica locations of every chunk, with an index by
@@ -132,14 +134,16 @@ class ChunkTable {
   // True if the table has issued `chunk_id` in `epoch`, whether or not the chunk still exists.
   bool WasIssued(ChunkId chunk_id, uint32_t epoch) const;
 
-  // Creates an open, empty chunk on three distinct disks. With a `seed`, its id is
-  // cluster-specific.
+  // Creates an open, empty chunk on one or three distinct disks, which is its copy count. With a
+  // `seed`, its id is cluster-specific.
   ChunkId CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner,
                       std::optional<uint64_t> seed);
   void RemoveChunk(ChunkId chunk_id);
   void SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c);
   void SealChunk(ChunkId chunk_id);
   void SetOwner(ChunkId chunk_id, TeamId owner);
+  // Changes only the copy count.
+  void SetSingleCopy(ChunkId chunk_id, bool is_single_copy);
 
   // Adds `byte_delta` to the referenced bytes and returns the new value.
   uint64_t ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta);

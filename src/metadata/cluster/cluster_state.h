@@ -123,6 +123,9 @@ class ClusterState {
 
   // True if StartStripe accepts `chunk_id` as a data member. It may have parity already.
   bool IsEncodable(ChunkId chunk_id) const;
+  // True if the existing chunk has references, and either the copy count one or good replicas on
+  // available disks in fewer than three racks. It cannot leave its cold stripe then.
+  bool DependsOnColdStripe(ChunkId chunk_id) const;
 
   // Zero until InitializeCluster has been applied.
   uint64_t GetHistoryId() const { return history_id_; }
@@ -217,6 +220,7 @@ class ClusterState {
   void AddStripe(Stripe stripe);
   Stripe ExtractStripe(StripeId stripe_id);
   std::vector<std::pair<ChunkId, DiskIndex>> ListStagingReplicas(const Stripe& stripe) const;
+  void HoldStripeForBackup(const Stripe& stripe);
   // Aborts or removes the stripe, and makes its members collection candidates.
   void DropStripe(StripeId stripe_id);
   // `chunk_id` has no reference and no hold. Drops each of its stripes in which all data members

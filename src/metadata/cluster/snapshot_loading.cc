@@ -152,7 +152,9 @@ absl::StatusOr<Stripe> DecodeStripe(const proto::StripeRecord& record, const Chu
 
 bool AreCopyCountsValid(const ChunkTable& chunks, const StripeTable& stripes) {
   for (ChunkSlot slot = 0; slot < chunks.GetRecords().GetSize(); ++slot) {
-    if (chunks.GetRecords()[slot].is_single_copy &&
+    const ChunkRecord& chunk = chunks.GetRecords()[slot];
+    // Pending parity, and the held members of a removed stripe, have no references.
+    if (chunk.is_single_copy && chunk.referenced_bytes > 0 &&
         stripes.FindCommittedStripe(chunks.GetChunkId(slot), proto::STORAGE_CLASS_COLD) ==
             nullptr) {
       return false;
@@ -258,11 +260,12 @@ absl::Status ClusterState::FinishLoading() {
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     open_replica_count += chunks_.GetInventory(index).open_slots.size();
   }
-  size_t unsealed_chunk_count = open_chunks_.size();
+  size_t expected_count = open_chunks_.size() * kReplicaCount;
   for (const StripeId stripe_id : stripes_.GetPendingStripeIds()) {
-    unsealed_chunk_count += stripes_.FindStripe(stripe_id)->parity_count;
+    const Stripe& stripe = *stripes_.FindStripe(stripe_id);
+    expected_count += stripe.parity_count * stripe.GetParityCopyCount();
   }
-  if (open_replica_count == unsealed_chunk_count * kReplicaCount) return absl::OkStatus();
+  if (open_replica_count == expected_count) return absl::OkStatus();
   return MakeMalformedError("list of open chunks");
 }
 

@@ -64,6 +64,7 @@ void EncodeStripe(const Stripe& stripe, proto::StripeRecord& output) {
   code.set_matrix(stripe.matrix);
   code.set_data_position_count(stripe.data_position_count);
   code.set_max_members_per_rack(stripe.max_members_per_rack);
+  code.set_max_members_per_zone(stripe.max_members_per_zone);
   for (const ChunkId chunk_id : stripe.GetDataChunkIds()) output.add_data_chunk_ids(chunk_id);
   for (const ChunkId chunk_id : stripe.GetParityChunkIds()) output.add_parity_chunk_ids(chunk_id);
   output.set_commit_log_index(stripe.commit_log_index);

@@ -3,12 +3,21 @@
 
 #include "common/status.h"
 #include "metadata/cluster/cluster_state.h"
+#include "metadata/cluster/cold_spread.h"
+#include "metadata/cluster/redundancy_policy.h"
 
 namespace rackfs {
 namespace {
 
-// Checks that every chunk that has parity of `storage_class` and references still has it after a
-// stripe of `data_chunk_ids` has been committed.
+// True if a replacement of the chunk's stripe of `storage_class` must contain the chunk.
+bool NeedsStripe(const ClusterState& state, ChunkId chunk_id, proto::StorageClass storage_class) {
+  if (storage_class == proto::STORAGE_CLASS_COLD) return state.DependsOnColdStripe(chunk_id);
+  return state.GetChunks().FindChunk(chunk_id)->referenced_bytes != 0 &&
+         !state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+}
+
+// Checks that every chunk that needs its stripe of `storage_class` still has one after a stripe of
+// `data_chunk_ids` has been committed.
 absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass storage_class,
                                  const absl::btree_set<ChunkId>& data_chunk_ids) {
   absl::btree_set<StripeId> checked_stripe_ids;
@@ -16,8 +25,7 @@ absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass 
     const Stripe* stripe = state.GetStripes().FindCommittedStripe(chunk_id, storage_class);
     if (stripe == nullptr || !checked_stripe_ids.insert(stripe->stripe_id).second) continue;
     for (const ChunkId member_id : stripe->GetDataChunkIds()) {
-      if (state.GetChunks().FindChunk(member_id)->referenced_bytes != 0 &&
-          !data_chunk_ids.contains(member_id)) {
+      if (NeedsStripe(state, member_id, storage_class) && !data_chunk_ids.contains(member_id)) {
         return absl::FailedPreconditionError(absl::StrFormat(
             "new stripe omits a referenced member of one that it replaces: replaced_stripe_id=%d "
             "chunk_id=%016x",
@@ -31,12 +39,61 @@ absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass 
 absl::Status ValidateDataMembers(const ClusterState& state, const proto::StartStripe& command) {
   absl::btree_set<ChunkId> data_chunk_ids;
   for (const ChunkId chunk_id : command.data_chunk_ids()) {
-    if (!state.IsEncodable(chunk_id) || !data_chunk_ids.insert(chunk_id).second) {
+    if (!state.IsEncodable(chunk_id) || !data_chunk_ids.insert(chunk_id).second ||
+        (command.code().storage_class() == proto::STORAGE_CLASS_STANDARD &&
+         state.GetChunks().FindChunk(chunk_id)->is_single_copy)) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "data member is repeated or cannot be encoded: chunk_id=%016x", chunk_id));
     }
   }
   return ValidateReplacement(state, command.code().storage_class(), data_chunk_ids);
+}
+
+// Returns the disk of each parity member of the cold `stripe`.
+absl::StatusOr<DiskList> ResolveColdParityDisks(const ServerTable& servers, const Stripe& stripe,
+                                                const proto::StartStripe& command) {
+  if (stripe.max_members_per_rack == 0 ||
+      std::max(stripe.max_members_per_rack, stripe.max_members_per_zone) + kColdSpareCount >
+          stripe.parity_count) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("cold code cannot lose a rack or zone and %d more members: code={%s} "
+                        "parity_count=%d",
+                        kColdSpareCount, command.code().ShortDebugString(), stripe.parity_count));
+  }
+  DiskList disks;
+  for (const proto::StartStripe::ParityPlacement& placement : command.parity_placements()) {
+    const std::optional<DiskIndex> disk =
+        placement.disk_ids_size() == 1 ? servers.FindDisk(placement.disk_ids(0)) : std::nullopt;
+    if (!disk || servers.GetDisk(*disk).is_draining) {
+      return absl::UnavailableError("each cold parity member needs one writable disk");
+    }
+    disks.push_back(*disk);
+  }
+  RETURN_IF_ERROR(ValidateColdSpread(servers, stripe, disks));
+  return disks;
+}
+
+// The commit of a cold stripe removes the parity on which its members with one copy have depended.
+absl::Status ValidateColdCommit(const ClusterState& state, const Stripe& stripe) {
+  const std::span<const ChunkId> data_ids = stripe.GetDataChunkIds();
+  RETURN_IF_ERROR(
+      ValidateReplacement(state, stripe.storage_class, {data_ids.begin(), data_ids.end()}));
+  DiskList disks;
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    const ReplicaList replicas = state.GetChunks().GetReplicas(chunk_id);
+    const auto replica = std::ranges::find_if(replicas, [&](const Replica& candidate) {
+      return candidate.state == ReplicaState::kGood &&
+             state.GetServers().IsDiskAvailable(candidate.disk_index);
+    });
+    if (replica == replicas.end()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "a member of a cold stripe has no good replica: chunk_id=%016x", chunk_id));
+    }
+    if (state.GetChunks().FindChunk(chunk_id)->is_single_copy || replicas.size() == 1) {
+      disks.push_back(DiskIndex{replica->disk_index});
+    }
+  }
+  return ValidateColdSpread(state.GetServers(), stripe, disks);
 }
 
 // Returns the replicas that the parity member `chunk_id` has after the commit.
@@ -66,6 +123,18 @@ bool ClusterState::IsEncodable(ChunkId chunk_id) const {
          stripes_.FindPendingStripe(chunk_id) == nullptr;
 }
 
+bool ClusterState::DependsOnColdStripe(ChunkId chunk_id) const {
+  const ChunkRecord& record = *chunks_.FindChunk(chunk_id);
+  if (record.referenced_bytes == 0) return false;
+  CopySpread spread;
+  for (const Replica& replica : chunks_.GetReplicas(chunk_id)) {
+    if (replica.state == ReplicaState::kGood && servers_.IsDiskAvailable(replica.disk_index)) {
+      spread.AddCopy({servers_.GetServerOfDisk(replica.disk_index).rack_index});
+    }
+  }
+  return record.is_single_copy || !kStandardRedundancy.IsSatisfied(spread);
+}
+
 size_t ClusterState::CountCollectedChunks(ChunkId chunk_id) const {
   size_t chunk_count = 1;
   for (const StripeId stripe_id : stripes_.ListStripesOfChunk(chunk_id)) {
@@ -83,15 +152,19 @@ absl::Status ClusterState::StartStripe(const proto::StartStripe& command) {
   ASSIGN_OR_RETURN(Stripe stripe,
                    MakeStripe(log_index_, command.code(), command.data_chunk_ids_size(),
                               command.parity_placements_size()));
-  if (stripe.storage_class != proto::STORAGE_CLASS_STANDARD) {
-    return absl::UnimplementedError("only stripes of the standard class can be created");
-  }
   RETURN_IF_ERROR(ValidateDataMembers(*this, command));
-  std::vector<std::array<DiskIndex, kReplicaCount>> parity_disks;
+  std::vector<DiskList> parity_disks;
+  if (stripe.IsCold()) {
+    ASSIGN_OR_RETURN(const DiskList disks, ResolveColdParityDisks(servers_, stripe, command));
+    for (const DiskIndex disk : disks) parity_disks.push_back({disk});
+  }
   for (const proto::StartStripe::ParityPlacement& placement : command.parity_placements()) {
-    const auto disks = ResolveSafeDisks(placement.disk_ids());
-    if (!disks) return absl::UnavailableError("the disks chosen for parity are no longer writable");
-    parity_disks.push_back(*disks);
+    if (!stripe.IsCold()) {
+      const auto disks = ResolveSafeDisks(placement.disk_ids());
+      if (!disks)
+        return absl::UnavailableError("the disks chosen for parity are no longer writable");
+      parity_disks.emplace_back(disks->begin(), disks->end());
+    }
     const DiskId staging_disk_id = placement.staging_disk_id();
     if (staging_disk_id != 0) RETURN_IF_ERROR(ResolveDisk(staging_disk_id).status());
     stripe.staging_disk_ids.push_back(staging_disk_id);
@@ -123,6 +196,7 @@ absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
                      ResolveParityReplicas(*this, pending_stripe->GetParityChunkIds()[index],
                                            command.parities(index)));
   }
+  if (pending_stripe->IsCold()) RETURN_IF_ERROR(ValidateColdCommit(*this, *pending_stripe));
 
   Stripe stripe = ExtractStripe(command.stripe_id());
   uint32_t parity_length = 0;
@@ -130,11 +204,7 @@ absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
     parity_length = std::max<uint32_t>(parity_length, chunks_.FindChunk(chunk_id)->length);
     const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
     if (replaced_stripe == nullptr) continue;
-    for (const ChunkId member_id : replaced_stripe->chunk_ids) {
-      if (command.holds_replaced_members() && chunks_.GetOwner(member_id) == kStripeOwner) {
-        HoldChunkForBackup(member_id);
-      }
-    }
+    if (command.holds_replaced_members() || stripe.IsCold()) HoldStripeForBackup(*replaced_stripe);
     DropStripe(replaced_stripe->stripe_id);
   }
   for (int index = 0; index < command.parities_size(); ++index) {
@@ -153,13 +223,14 @@ absl::Status ClusterState::RemoveStripe(const proto::RemoveStripe& command) {
   RETURN_IF_ERROR(CheckNotFrozen());
   const Stripe* stripe = stripes_.FindStripe(command.stripe_id());
   if (stripe == nullptr) return absl::OkStatus();
-  for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
-    if (chunks_.FindChunk(chunk_id)->is_single_copy &&
-        stripe == stripes_.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD)) {
+  if (stripe->IsCold() && !stripe->IsPending()) {
+    for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
+      if (!DependsOnColdStripe(chunk_id)) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
-          "a chunk with one copy depends on the stripe: stripe_id=%d chunk_id=%016x",
+          "a chunk without three copies depends on the stripe: stripe_id=%d chunk_id=%016x",
           command.stripe_id(), chunk_id));
     }
+    HoldStripeForBackup(*stripe);
   }
   DropStripe(command.stripe_id());
   return absl::OkStatus();
@@ -192,6 +263,12 @@ std::vector<std::pair<ChunkId, DiskIndex>> ClusterState::ListStagingReplicas(
     }
   }
   return replicas;
+}
+
+void ClusterState::HoldStripeForBackup(const Stripe& stripe) {
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    if (chunks_.GetOwner(chunk_id) == kStripeOwner) HoldChunkForBackup(chunk_id);
+  }
 }
 
 void ClusterState::DropStripe(StripeId stripe_id) {

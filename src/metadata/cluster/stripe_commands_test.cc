@@ -123,7 +123,7 @@ TEST_F(StripeCommandsTest, RefusedCommandsChangeNothing) {
     EXPECT_TRUE(absl::IsInvalidArgument(StartStripe({first_id_}, code).status())) << code;
   }
   EXPECT_TRUE(absl::IsInvalidArgument(StartStripe({}).status()));
-  EXPECT_TRUE(absl::IsUnimplemented(
+  EXPECT_TRUE(absl::IsInvalidArgument(
       StartStripe({first_id_}, "data_position_count: 4 storage_class: STORAGE_CLASS_COLD")
           .status()));
   for (const char* stored_disk_ids : {"", "1", "2, 2", "2, 5"}) {

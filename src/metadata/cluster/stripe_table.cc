@@ -20,7 +20,8 @@ absl::StatusOr<Stripe> MakeStripe(StripeId stripe_id, const proto::StripeCode& c
       !proto::StripeCode::Matrix_IsValid(code.matrix()) || data_count == 0 || parity_count == 0 ||
       data_count > code.data_position_count() ||
       code.data_position_count() + parity_count > kMaxPositionCount ||
-      code.max_members_per_rack() > kMaxPositionCount) {
+      code.max_members_per_rack() > kMaxPositionCount ||
+      code.max_members_per_zone() > kMaxPositionCount) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "stripe code is unknown or does not fit its members: code={%s} data_count=%d "
         "parity_count=%d max_position_count=%d",
@@ -31,6 +32,7 @@ absl::StatusOr<Stripe> MakeStripe(StripeId stripe_id, const proto::StripeCode& c
                 .matrix = code.matrix(),
                 .data_position_count = static_cast<uint16_t>(code.data_position_count()),
                 .max_members_per_rack = static_cast<uint16_t>(code.max_members_per_rack()),
+                .max_members_per_zone = static_cast<uint16_t>(code.max_members_per_zone()),
                 .parity_count = static_cast<uint16_t>(parity_count)};
 }
 
@@ -76,6 +78,7 @@ void StripeTable::AddStripe(Stripe stripe) {
   if (stripe.IsPending()) pending_stripe_ids_.insert(stripe_id);
   if (stripe.vacancy_unix_ms) vacancies_.emplace(*stripe.vacancy_unix_ms, stripe_id);
   ++stripe_count_;
+  if (stripe.IsCold() && !stripe.IsPending()) ++committed_cold_count_;
   stripe.chunk_ids.shrink_to_fit();
   shards_.GetMutablePage(stripe_id % kShardCount).emplace(stripe_id, std::move(stripe));
 }
@@ -93,6 +96,7 @@ Stripe StripeTable::ExtractStripe(StripeId stripe_id) {
   pending_stripe_ids_.erase(stripe_id);
   if (stripe.vacancy_unix_ms) vacancies_.erase({*stripe.vacancy_unix_ms, stripe_id});
   --stripe_count_;
+  if (stripe.IsCold() && !stripe.IsPending()) --committed_cold_count_;
   return stripe;
 }
 

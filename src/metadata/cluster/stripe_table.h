@@ -13,6 +13,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/status/statusor.h>
 
+#include "common/constants.h"
 #include "common/copy_on_write.h"
 #include "common/identifiers.h"
 #include "proto/stripe.pb.h"
@@ -22,10 +23,15 @@ namespace rackfs {
 // The log index of the StartStripe command.
 using StripeId = LogIndex;
 
+// A cold stripe has this many parity members more than it has members in one rack or zone.
+inline constexpr size_t kColdSpareCount = 2;
+
 // Parity across sealed chunks. A data member is vacant once it has no reference and no hold. It
 // stays stored, because decoding another member needs its bytes.
 struct Stripe {
   bool IsPending() const { return commit_log_index == 0; }
+  bool IsCold() const { return storage_class == proto::STORAGE_CLASS_COLD; }
+  size_t GetParityCopyCount() const { return IsCold() ? 1 : kReplicaCount; }
   std::span<const ChunkId> GetDataChunkIds() const {
     return std::span(chunk_ids).first(chunk_ids.size() - parity_count);
   }
@@ -34,11 +40,12 @@ struct Stripe {
   }
 
   StripeId stripe_id = 0;
-  // These four are the fields of proto::StripeCode.
+  // These five are the fields of proto::StripeCode.
   proto::StorageClass storage_class = proto::STORAGE_CLASS_STANDARD;
   proto::StripeCode::Matrix matrix = proto::StripeCode::MATRIX_CAUCHY;
   uint16_t data_position_count = 0;
   uint16_t max_members_per_rack = 0;
+  uint16_t max_members_per_zone = 0;
   uint16_t parity_count = 0;
   // The data members in the order of their positions, and then the parity members.
   std::vector<ChunkId> chunk_ids;
@@ -63,6 +70,7 @@ class StripeTable {
   using StripeIdList = absl::InlinedVector<StripeId, proto::StorageClass_ARRAYSIZE + 1>;
 
   uint64_t GetStripeCount() const { return stripe_count_; }
+  uint64_t GetCommittedColdCount() const { return committed_cold_count_; }
   // Each stripe is in one shard.
   const Shards& GetShards() const { return shards_; }
 
@@ -72,9 +80,10 @@ class StripeTable {
   const Stripe* FindCommittedStripe(
       ChunkId chunk_id, proto::StorageClass storage_class = proto::STORAGE_CLASS_STANDARD) const;
 
-  // Like FindCommittedStripe() for the standard class, but much faster. The chunk must exist.
-  bool IsCommittedMember(ChunkId chunk_id) const {
-    return committed_members_[proto::STORAGE_CLASS_STANDARD].GetStripeId(chunk_id) != 0;
+  // Like FindCommittedStripe(), but much faster. The chunk must exist.
+  bool IsCommittedMember(ChunkId chunk_id,
+                         proto::StorageClass storage_class = proto::STORAGE_CLASS_STANDARD) const {
+    return committed_members_[storage_class].GetStripeId(chunk_id) != 0;
   }
 
   // Returns all stripes that pin `chunk_id`.
@@ -111,6 +120,7 @@ class StripeTable {
 
   // Derived from shards_.
   uint64_t stripe_count_ = 0;
+  uint64_t committed_cold_count_ = 0;
   std::array<MemberIndex, proto::StorageClass_ARRAYSIZE> committed_members_;
   absl::btree_map<ChunkId, StripeId> pending_members_;
   absl::btree_set<StripeId> pending_stripe_ids_;

@@ -91,6 +91,8 @@ absl::Status Mutation::Execute(const proto::MutationRequest& request) {
       return HoldTree(tables_, tree_, caller_, session_id_, request.hold_tree());
     case Request::kAppendStagingFile:
       return AppendStagingFile(request.append_staging_file());
+    case Request::kSetStorageClass:
+      return SetStorageClass(request.set_storage_class());
     case Request::kOpenSession:
     case Request::kCloseSession:
     case Request::OPERATION_NOT_SET:

@@ -148,6 +148,11 @@ class Mutation {
   void MakeReadOnly(InodeSlot slot, TeamId team_id, int64_t end_time_unix_ms);
   void EndReadOnlyTree(InodeSlot slot, TeamId team_id);
 
+  // storage_class_mutations.cc
+  absl::Status SetStorageClass(const proto::SetStorageClass& request);
+  // Keeps `copy`, the linked snapshot of a cold directory, from restoring the copies of its chunks.
+  void CopyColdRule(InodeSlot source, InodeSlot copy);
+
   // lock_table.cc
   absl::Status SetLock(const proto::SetLock& request);
 

@@ -303,6 +303,7 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
     MakeReadOnly(copy, destination.path.team_id, GetTimeAfter(request.read_only_duration_ms()));
   }
   LinkInode(copy, destination);
+  CopyColdRule(source.slot, copy);
   int64_t budget = kCopyBudget;
   tables_.copier.AdvanceSnapshot(sequence, budget);
   return absl::OkStatus();

@@ -34,6 +34,15 @@ struct Detachment {
   StagingRole staging_role = StagingRole::kFile;
 };
 
+// The compact form of proto::StorageRule, which fits into the padding of RareInodeFields.
+struct StorageRule {
+  bool operator==(const StorageRule&) const = default;
+
+  uint32_t is_set : 1 = false;
+  uint32_t is_cold : 1 = false;
+  uint32_t min_age_seconds : 30 = 0;
+};
+
 // The fields that have their default values in most inodes.
 struct RareInodeFields {
   bool operator==(const RareInodeFields&) const = default;
@@ -45,7 +54,10 @@ struct RareInodeFields {
   uint64_t rewrite_version = 0;
   // The team that is charged for the memory of a released inode. Not stored.
   TeamId releasing_team_id = kAdministratorTeamId;
+  // Only for a directory.
+  StorageRule storage_rule;
 };
+static_assert(sizeof(RareInodeFields) == 40);
 
 // The attributes and the rare fields of an inode in one immutable allocation, which its copies
 // share. An inode with neither has no allocation.

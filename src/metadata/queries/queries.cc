@@ -8,6 +8,7 @@
 #include "metadata/metadata_limits.h"
 #include "metadata/namespace/resolution.h"
 #include "metadata/queries/file_info.h"
+#include "metadata/queries/storage_usage.h"
 #include "metadata/queries/tree_listing.h"
 #include "metadata/teams/key_path.h"
 #include "proto/metadata_snapshot.pb.h"
@@ -217,6 +218,7 @@ class Query {
   void SetFile(const ResolvedFile& file) {
     FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
     AddReplacementTime(tables_, file.slot, *response_.mutable_file());
+    response_.mutable_file()->set_is_cold(IsColdFile(tables_, file.slot));
     // Includes the entries of a deleted directory.
     response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
   }
@@ -245,6 +247,7 @@ class Query {
     proto::FileInfo& entry = *response_.add_entries();
     FillFileInfo(tables_, caller_, slot, entry);
     AddReplacementTime(tables_, slot, entry);
+    entry.set_is_cold(IsColdFile(tables_, slot));
     entry.set_is_deleted(are_entries_deleted_);
     return true;
   }
@@ -300,8 +303,9 @@ class Query {
     info.set_max_files(team.max_files);
     info.set_used_bytes(team.GetActiveUsage().byte_count);
     info.set_used_files(team.GetActiveUsage().file_count);
-    info.set_unreferenced_bytes(
-        tables_.cluster.GetChunks().GetOverhead(team_id).unreferenced_bytes);
+    const ChunkOverhead overhead = tables_.cluster.GetChunks().GetOverhead(team_id);
+    info.set_unreferenced_bytes(overhead.unreferenced_bytes);
+    info.set_cold_bytes(overhead.single_copy_bytes);
     info.set_trash_bytes(team.trashed_usage.byte_count);
     info.set_trash_files(team.trashed_usage.file_count);
     for (const auto& [grantee_id, level] : team.grants) {
@@ -358,6 +362,8 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const std::string&
     case Request::kListTreeChanges:
       return ListTreeChanges(tables, caller, request.list_tree_changes(),
                              *response.mutable_tree_changes());
+    case Request::kGetStorageClass:
+      return GetStorageClass(tables, caller, request.get_storage_class(), response);
     case Request::kLookupExtents:
       return query.LookupExtents(request.lookup_extents());
     case Request::kListStagingFiles:

@@ -7,6 +7,7 @@
 #include "common/path.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/namespace/storage_rule.h"
 #include "metadata/snapshot/state_validation.h"
 
 namespace rackfs::metadata {
@@ -48,6 +49,11 @@ class InodeDecoder {
                               .rewrite_version = stored.file().rewrite_version()};
     if (stored.has_detachment()) {
       ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
+    }
+    if (stored.directory().has_storage_rule()) {
+      const absl::StatusOr<StorageRule> rule = DecodeStorageRule(stored.directory().storage_rule());
+      if (!rule.ok()) return MakeSnapshotError("the storage rule of a directory is invalid");
+      fields.storage_rule = *rule;
     }
     inode = {.state = static_cast<InodeState>(stored.state()),
              .name = InodeName(stored.name()),

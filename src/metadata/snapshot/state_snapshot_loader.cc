@@ -171,6 +171,7 @@ class Loader : public SnapshotLoader {
     if (header.last_sequence() >> 63 != 0) return MakeSnapshotError("last_sequence is too large");
     header_ = header;
     tables_->last_sequence = header.last_sequence();
+    tables_->storage_rule_version = header.storage_rule_version();
     tables_->directory_history.SetStartVersion(header.last_sequence());
     tables_->delegation_groups.insert(header.delegation_groups().begin(),
                                       header.delegation_groups().end());

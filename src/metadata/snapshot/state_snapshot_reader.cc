@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/constants.h"
+#include "metadata/namespace/storage_rule.h"
 #include "metadata/snapshot/state_snapshot.h"
 #include "proto/metadata_snapshot.pb.h"
 
@@ -97,6 +98,9 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
   }
   if (inode.IsDirectory()) {
     EncodeDirectory(inode.GetDirectory(), *stored.mutable_directory());
+    if (const StorageRule rule = inode.extras.GetFields().storage_rule; rule.is_set) {
+      *stored.mutable_directory()->mutable_storage_rule() = EncodeStorageRule(rule);
+    }
   } else {
     EncodeFile(inode.GetFile(), *stored.mutable_file());
     stored.mutable_file()->set_rewrite_version(inode.GetRewriteVersion());
@@ -108,6 +112,7 @@ class Reader : public SnapshotReader {
   explicit Reader(Tables& tables)
       : feature_level_(tables.cluster.GetFeatureLevel()),
         last_sequence_(tables.last_sequence),
+        storage_rule_version_(tables.storage_rule_version),
         delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
         removals_(tables.removal_history.GetRemovals()),
         evicted_removal_version_(tables.removal_history.GetEvictedVersion()),
@@ -145,6 +150,7 @@ class Reader : public SnapshotReader {
     proto::MetadataRecord::Header& header = *record.mutable_header();
     header.set_format_version(feature_level_);
     header.set_last_sequence(last_sequence_);
+    header.set_storage_rule_version(storage_rule_version_);
     header.set_team_count(teams_.size);
     header.mutable_delegation_groups()->Add(delegation_groups_.begin(), delegation_groups_.end());
     for (const auto& [key, version] : removals_) {
@@ -193,6 +199,7 @@ class Reader : public SnapshotReader {
 
   FeatureLevel feature_level_;
   uint64_t last_sequence_;
+  uint64_t storage_rule_version_;
   std::vector<uint32_t> delegation_groups_;
   std::deque<RemovalHistory::Removal> removals_;
   uint64_t evicted_removal_version_;

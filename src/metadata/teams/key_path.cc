@@ -173,6 +173,9 @@ absl::Status CheckKeyPath(const Tables& tables, TeamId caller, const std::string
     case Request::kSetLock:
       checker.CheckReference(request.set_lock().file());
       break;
+    case Request::kSetStorageClass:
+      checker.CheckPath(request.set_storage_class().path());
+      break;
     case Request::kHoldTree:
       checker.CheckId(request.hold_tree().directory_id(),
                       /*allows_ancestor=*/request.hold_tree().held_version() == 0);
@@ -217,6 +220,9 @@ absl::Status CheckKeyPath(const Tables& tables, TeamId caller, const std::string
     case Request::kListMovedFiles:
       checker.CheckPath(request.list_moved_files().path());
       checker.CheckId(request.list_moved_files().directory_id());
+      break;
+    case Request::kGetStorageClass:
+      checker.CheckPath(request.get_storage_class().path());
       break;
     case Request::kListTreeChanges:
       // No change follows that version.

@@ -1,0 +1,45 @@
+#include "master/control/chunk_classes.h"
+
+#include <utility>
+
+namespace rackfs {
+namespace {
+
+constexpr size_t kSlotsPerByte = 4;
+constexpr unsigned kUseMask = 3;
+
+unsigned GetShift(ChunkSlot slot) { return 2 * (slot % kSlotsPerByte); }
+
+}  // namespace
+
+ChunkClasses::Use ChunkClasses::UseMap::GetUse(ChunkSlot slot) const {
+  if (slot / kSlotsPerByte >= bytes_.size()) return Use::kNone;
+  return static_cast<Use>(bytes_[slot / kSlotsPerByte] >> GetShift(slot) & kUseMask);
+}
+
+void ChunkClasses::UseMap::AddUse(ChunkSlot slot, Use use) {
+  const Use old_use = GetUse(slot);
+  if (use <= old_use) return;
+  if (slot / kSlotsPerByte >= bytes_.size()) bytes_.resize(slot / kSlotsPerByte + 1);
+  bytes_[slot / kSlotsPerByte] += (static_cast<unsigned>(use) - static_cast<unsigned>(old_use))
+                                  << GetShift(slot);
+}
+
+TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {
+  if (regrouped_chunk_ids_.contains(chunk_id)) return TargetClass::kStandard;
+  const Use use = uses_.GetUse(GetChunkSlot(chunk_id));
+  if (use == Use::kStandard) return TargetClass::kStandard;
+  return use == Use::kCold ? TargetClass::kCold : TargetClass::kUnchanged;
+}
+
+void ChunkClasses::SetUses(UseMap uses) {
+  uses_ = std::move(uses);
+  ++version_;
+}
+
+void ChunkClasses::SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids) {
+  regrouped_chunk_ids_ = std::move(chunk_ids);
+  ++version_;
+}
+
+}  // namespace rackfs

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+
+#include "metadata/cluster/chunk_table.h"
+#include "proto/storage_class.pb.h"
+
+namespace rackfs {
+
+// Ordered by precedence: a chunk has the highest value among its files.
+enum class TargetClass : uint8_t {
+  // Only the trash or an upload uses the chunk, or no scan has seen it.
+  kUnchanged,
+  kCold,
+  kStandard,
+};
+
+// What the leader's last complete scan of the namespace has found out about each chunk.
+//
+// Thread ownership: belongs to the runtime of its term.
+class ChunkClasses {
+ public:
+  // The strongest use of one chunk by a linked file.
+  enum class Use : uint8_t { kNone, kCold, kTooYoung, kStandard };
+
+  // Has two bits for each slot of the chunk table.
+  class UseMap {
+   public:
+    Use GetUse(ChunkSlot slot) const;
+    // Keeps a stronger use.
+    void AddUse(ChunkSlot slot, Use use);
+
+   private:
+    std::vector<uint8_t> bytes_;
+  };
+
+  // kCold allows ReduceCopies for the chunk, and kStandard calls for RestoreCopies.
+  TargetClass GetTargetClass(ChunkId chunk_id) const;
+
+  // Changes whenever GetTargetClass() may have changed for a member of a stripe.
+  uint64_t GetVersion() const { return version_; }
+
+  void SetUses(UseMap uses);
+  // The chunks are to have three copies for a while, so that they can join other stripes.
+  void SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids);
+  const absl::btree_set<ChunkId>& GetRegroupedChunks() const { return regrouped_chunk_ids_; }
+
+  // What ClusterStatus.cold reports, apart from `scan_age_ms`.
+  proto::ColdStatus status;
+
+ private:
+  UseMap uses_;
+  absl::btree_set<ChunkId> regrouped_chunk_ids_;
+  uint64_t version_ = 0;
+};
+
+}  // namespace rackfs
