@@ -34,5 +34,22 @@ Queries have no logged time. The leader therefore revokes an expired key with th
 A lock on every file would not stop new entries, and the lazy copy would have to carry it. The team instead has a table of its read-only directories, which a write looks up for each ancestor. A team
 without one pays nothing. The existing propagation of retention dates protects the ancestors.
 
-Such a snapshot is still charged its full size. Charging only the bytes that it alone keeps needs a count of read-only references for each range of a chunk. A count for each segment is not enough, because
-a write copies a segment of up to 128 extents, all of which would then be charged.
+### The charge
+
+At first such a snapshot was charged its full size, so 30 daily ones needed 31 times the quota. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| A count of read-only references for each segment | A write copies a segment of up to 128 extents, all of which would then be charged |
+| The same, corrected by the references of each chunk | Immediate and nearly exact, but every change of a reference needs a hook, and an expiry must walk the tree inside the log |
+| The bytes that the team has removed since its oldest snapshot | One counter, but it charges temporary files that no snapshot contains |
+| **The leader scans the team and logs the charges** | Chosen. Exact to the byte, at the price of a delay, and the log only stores one number for each snapshot |
+
+The scan adds the ranges of the live files and the trash to one set, and then those of each snapshot. A snapshot is charged for what it adds. The one that expires last comes first, so
+removing the oldest does not lower the charge for bytes that stay.
+
+An expired snapshot keeps its charge until its size changes or it moves. Charging it in full at the expiry would put a team over its quota until its cleanup job runs.
+
+The first draft let a team store 4,096 times its quota: a write in place adds no size and is always allowed, and each snapshot keeps what it replaces. The excess over the quota now counts toward the limit on new chunks.
+
+Compaction gives each file its own copy of a shared extent, so a snapshot is charged for those bytes afterwards. They are really stored twice.

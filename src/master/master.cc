@@ -14,6 +14,7 @@
 #include "master/service/client_service.h"
 #include "master/service/request_relay.h"
 #include "master/service/team_load_tracker.h"
+#include "master/snapshot_accounting.h"
 #include "paxos/paxos_node.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -158,6 +159,7 @@ Task<absl::Status> Master::Start() {
   components_->controller.Start();
   components_->handover.Start();
   components_->expiry_manager.Start();
+  runtime_.Spawn(UpdateSnapshotCharges(runtime_, components_->log));
   components_->team_load.Start();
   components_->compactor.Start();
   runtime_.Spawn(MaintainParity(runtime_, components_->controller, options_.settings));

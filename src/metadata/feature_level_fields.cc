@@ -66,6 +66,7 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
     "rackfs.proto.ClusterCommand.remove_stripe",
     "rackfs.proto.ClusterCommand.start_stripe",
     "rackfs.proto.ClusterCommand.update_settings",
+    "rackfs.proto.Command.set_snapshot_charges",
     "rackfs.proto.CreateSnapshot.read_only_duration_ms",
     "rackfs.proto.MutationRequest.append_staging_file",
     "rackfs.proto.MutationRequest.create_key_with_options",

@@ -44,6 +44,10 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
     metadata::MaintainNamespace(tables, time_unix_ms, command.maintain_namespace());
     return absl::OkStatus();
   }
+  if (command.has_set_snapshot_charges()) {
+    tables.teams.SetSnapshotCharges(command.set_snapshot_charges());
+    return absl::OkStatus();
+  }
   if (command.has_update_delegation_groups()) {
     const proto::UpdateDelegationGroups& update = command.update_delegation_groups();
     tables.delegation_groups.insert(update.added_groups().begin(), update.added_groups().end());

@@ -144,8 +144,7 @@ class Mutation {
   // Returns ErrorReason::kRetentionLocked for the directory of a read-only snapshot, and below it.
   absl::Status CheckNotReadOnly(InodeSlot slot, TeamId team_id) const;
   absl::Status CheckReadOnlyTreeCount(TeamId team_id) const;
-  // `slot` must be detached. A file gets a retention lock.
-  void MakeReadOnly(InodeSlot slot, TeamId team_id, int64_t end_time_unix_ms);
+  void LinkReadOnlyTree(InodeSlot slot, const Destination& destination, const ReadOnlyTree& tree);
   void EndReadOnlyTree(InodeSlot slot, TeamId team_id);
 
   // storage_class_mutations.cc

@@ -286,23 +286,30 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
   ASSIGN_OR_RETURN(const Destination destination,
                    PlanDestination(std::move(path), source.slot, /*overwrite=*/false,
                                    /*create_parents=*/false));
-  RETURN_IF_ERROR(CheckQuota(destination, tables_.inodes[source.slot].GetUsage()));
+  const bool is_read_only = request.read_only_duration_ms() != 0;
+  Usage charge = tables_.inodes[source.slot].GetUsage();
+  const int64_t size = charge.byte_count;
+  if (is_read_only && source.team_id == destination.path.team_id) {
+    RETURN_IF_ERROR(tables_.teams.CheckTotalBytes(source.team_id, size));
+    charge.byte_count = 0;
+  }
+  RETURN_IF_ERROR(CheckQuota(destination, charge));
   if (tables_.inodes[source.slot].IsDirectory() &&
       tables_.copier.GetPendingSnapshotCount() >= kMaxPendingSnapshots) {
     return MakeOverloadedError(
         absl::StrFormat("%d tree snapshots are still being copied", kMaxPendingSnapshots),
         kRetryDelay);
   }
-
-  const bool is_read_only = request.read_only_duration_ms() != 0;
   if (is_read_only) RETURN_IF_ERROR(CheckReadOnlyTreeCount(destination.path.team_id));
 
   const uint64_t sequence = tables_.IssueSequence();
   const InodeSlot copy = tables_.copier.CopyInode(source.slot, sequence);
   if (is_read_only) {
-    MakeReadOnly(copy, destination.path.team_id, GetTimeAfter(request.read_only_duration_ms()));
+    LinkReadOnlyTree(copy, destination,
+                     {GetTimeAfter(request.read_only_duration_ms()), size, charge.byte_count});
+  } else {
+    LinkInode(copy, destination);
   }
-  LinkInode(copy, destination);
   CopyColdRule(source.slot, copy);
   int64_t budget = kCopyBudget;
   tables_.copier.AdvanceSnapshot(sequence, budget);

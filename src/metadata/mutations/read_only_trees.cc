@@ -18,7 +18,7 @@ constexpr ptrdiff_t kMaxReadOnlyTreeCount = 4096;
 bool Mutation::IsReadOnlyTree(InodeSlot slot, TeamId team_id) const {
   const auto& trees = tables_.teams[team_id].read_only_trees;
   const auto tree = trees.find(tables_.inodes.GetFileId(slot));
-  return tree != trees.end() && tree->second > tree_.GetTimeUnixMs();
+  return tree != trees.end() && tree->second.end_time_unix_ms > tree_.GetTimeUnixMs();
 }
 
 absl::Status Mutation::CheckNotReadOnly(InodeSlot slot, TeamId team_id) const {
@@ -37,7 +37,7 @@ absl::Status Mutation::CheckNotReadOnly(InodeSlot slot, TeamId team_id) const {
 absl::Status Mutation::CheckReadOnlyTreeCount(TeamId team_id) const {
   const auto& trees = tables_.teams[team_id].read_only_trees;
   const ptrdiff_t count = std::count_if(trees.begin(), trees.end(), [&](const auto& tree) {
-    return tree.second > tree_.GetTimeUnixMs();
+    return tree.second.end_time_unix_ms > tree_.GetTimeUnixMs();
   });
   if (count < kMaxReadOnlyTreeCount) return absl::OkStatus();
   return absl::ResourceExhaustedError(
@@ -45,18 +45,24 @@ absl::Status Mutation::CheckReadOnlyTreeCount(TeamId team_id) const {
                       tables_.teams[team_id].name, kMaxReadOnlyTreeCount));
 }
 
-void Mutation::MakeReadOnly(InodeSlot slot, TeamId team_id, int64_t end_time_unix_ms) {
+void Mutation::LinkReadOnlyTree(InodeSlot slot, const Destination& destination,
+                                const ReadOnlyTree& tree) {
   // The link passes this time to the ancestors, which then cannot be removed or moved either.
   tables_.inodes.GetMutable(slot).SetField(&RareInodeFields::retain_until_unix_ms,
-                                           end_time_unix_ms);
-  if (!tables_.inodes[slot].IsDirectory()) return;
-  auto& trees = tables_.teams.GetMutable(team_id).read_only_trees;
-  absl::erase_if(trees, [&](const auto& tree) { return tree.second <= tree_.GetTimeUnixMs(); });
-  trees[tables_.inodes.GetFileId(slot)] = end_time_unix_ms;
+                                           tree.end_time_unix_ms);
+  LinkInode(slot, destination);
+  const TeamId team_id = destination.path.team_id;
+  if (std::ssize(tables_.teams[team_id].read_only_trees) >= kMaxReadOnlyTreeCount) {
+    tables_.teams.RemoveReadOnlyTrees(team_id, [&](FileId, const ReadOnlyTree& other) {
+      return other.end_time_unix_ms <= tree_.GetTimeUnixMs();
+    });
+  }
+  tables_.teams.SetReadOnlyTree(team_id, tables_.inodes.GetFileId(slot), tree);
+  SetResultFile(slot);
 }
 
 void Mutation::EndReadOnlyTree(InodeSlot slot, TeamId team_id) {
-  tables_.teams.GetMutable(team_id).read_only_trees.erase(tables_.inodes.GetFileId(slot));
+  tables_.teams.RemoveReadOnlyTree(team_id, tables_.inodes.GetFileId(slot));
   tree_.ModifyInode(slot).SetField(&RareInodeFields::retain_until_unix_ms, 0);
 }
 

@@ -167,6 +167,7 @@ void FileTree::DetachInode(InodeSlot slot) {
   const InodeSlot parent_slot = inodes[slot].parent;
   tables_.copier.PreserveInode(slot);
   RecordTreeChange(tables_, slot, ChangeHistory::Kind::kUnlinked);
+  EndReadOnlyTreesBelow(slot);
   AddUsage(slot, -inodes[slot].GetUsage());
   inodes.DetachInode(slot);
   if (state != InodeState::kLinked) return;
@@ -181,6 +182,7 @@ void FileTree::AttachInode(InodeSlot slot, InodeState state) {
 
 void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
   InodeTable& inodes = tables_.inodes;
+  const InodeSlot changed_slot = slot;
   // The root has no total, because the sum over all teams could overflow.
   while (inodes[slot].parent != kRootSlot) {
     slot = inodes[slot].parent;
@@ -188,8 +190,30 @@ void FileTree::AddUsage(InodeSlot slot, const Usage& change) {
   }
   const InodeLocation location = inodes.LocateInode(slot);
   if (location.state == InodeState::kDetached) return;
+  if (change.byte_count != 0) EndReadOnlyTreesAbove(changed_slot, location.team_id);
   tables_.teams.AddUsage(location, change);
   tables_.inode_memory.AddBytes(location.team_id, change.memory_bytes);
+}
+
+void FileTree::EndReadOnlyTreesBelow(InodeSlot slot) {
+  const InodeTable& inodes = tables_.inodes;
+  // A snapshot and its ancestors keep their retention date after it has passed.
+  if (inodes[slot].GetRetainUntilUnixMs() == 0) return;
+  const TeamId team_id = inodes.LocateInode(slot).team_id;
+  tables_.teams.RemoveReadOnlyTree(team_id, inodes.GetFileId(slot));
+  if (!inodes[slot].IsDirectory()) return;
+  tables_.teams.RemoveReadOnlyTrees(team_id, [&](FileId file_id, const ReadOnlyTree&) {
+    InodeSlot ancestor = inodes.FindInode(file_id).value_or(kRootSlot);
+    while (ancestor != slot && ancestor != kRootSlot) ancestor = inodes[ancestor].parent;
+    return ancestor == slot;
+  });
+}
+
+void FileTree::EndReadOnlyTreesAbove(InodeSlot slot, TeamId team_id) {
+  if (tables_.teams[team_id].read_only_trees.empty()) return;
+  for (; slot != kRootSlot; slot = tables_.inodes[slot].parent) {
+    tables_.teams.RemoveReadOnlyTree(team_id, tables_.inodes.GetFileId(slot));
+  }
 }
 
 void FileTree::PropagateRetention(InodeSlot slot) {

@@ -72,6 +72,11 @@ class FileTree {
   // Adds `change` to the ancestors of `slot` and to its team.
   void AddUsage(InodeSlot slot, const Usage& change);
 
+  // These make an expired read-only snapshot an ordinary one, when `slot` leaves its directory or
+  // changes its size.
+  void EndReadOnlyTreesBelow(InodeSlot slot);
+  void EndReadOnlyTreesAbove(InodeSlot slot, TeamId team_id);
+
   // Raises the retention date of the ancestors to that of `slot`.
   void PropagateRetention(InodeSlot slot);
 

@@ -121,7 +121,7 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
     if (inode.GetRetainUntilUnixMs() != 0) {
       const auto& trees = tables.teams[tables.inodes.LocateInode(slot).team_id].read_only_trees;
       const auto tree = trees.find(info.file_id());
-      if (tree != trees.end()) info.set_retain_until_unix_ms(tree->second);
+      if (tree != trees.end()) info.set_retain_until_unix_ms(tree->second.end_time_unix_ms);
     }
     if (slot == kRootSlot) FillRootTotals(tables, caller, info);
     return;

@@ -301,7 +301,7 @@ class Query {
     info.set_team_id(team_id);
     info.set_max_bytes(team.max_bytes);
     info.set_max_files(team.max_files);
-    info.set_used_bytes(team.GetActiveUsage().byte_count);
+    info.set_used_bytes(team.GetChargedUsage().byte_count);
     info.set_used_files(team.GetActiveUsage().file_count);
     const ChunkOverhead overhead = tables_.cluster.GetChunks().GetOverhead(team_id);
     info.set_unreferenced_bytes(overhead.unreferenced_bytes);

@@ -7,6 +7,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "common/status.h"
+#include "metadata/metadata_limits.h"
 #include "metadata/snapshot/record_decoding.h"
 #include "metadata/snapshot/state_snapshot.h"
 #include "metadata/snapshot/state_validation.h"
@@ -199,10 +200,16 @@ class Loader : public SnapshotLoader {
       }
       team.grants[grant.grantee_id()] = grant.level();
     }
-    for (const proto::StoredTeam::ReadOnlyTree& tree : stored.read_only_trees()) {
-      team.read_only_trees[tree.directory_id()] = tree.end_time_unix_ms();
-    }
     const TeamId team_id = tables_->teams.AddTeam(std::move(team));
+    for (const proto::StoredTeam::ReadOnlyTree& tree : stored.read_only_trees()) {
+      if (tree.charged_bytes() > tree.size() ||
+          std::cmp_greater(tree.size(), kMaxTeamBytes - tables_->teams[team_id].uncharged_bytes)) {
+        return MakeSnapshotError("the size or charge of a read-only snapshot exceeds its limit");
+      }
+      tables_->teams.SetReadOnlyTree(team_id, tree.file_id(),
+                                     {tree.end_time_unix_ms(), static_cast<int64_t>(tree.size()),
+                                      static_cast<int64_t>(tree.charged_bytes())});
+    }
     for (const proto::DescribedKey& key : stored.described_keys()) {
       const Team& loaded = tables_->teams[team_id];
       if (!loaded.key_ids.contains(key.key_id()) || loaded.key_options.contains(key.key_id())) {

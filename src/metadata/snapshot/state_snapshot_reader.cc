@@ -26,10 +26,12 @@ void EncodeTeam(const Team& team, proto::StoredTeam& stored) {
   }
   stored.mutable_key_ids()->Add(team.key_ids.begin(), team.key_ids.end());
   DescribeKeys(team, *stored.mutable_described_keys());
-  for (const auto& [directory_id, end_time_unix_ms] : team.read_only_trees) {
-    proto::StoredTeam::ReadOnlyTree& tree = *stored.add_read_only_trees();
-    tree.set_directory_id(directory_id);
-    tree.set_end_time_unix_ms(end_time_unix_ms);
+  for (const auto& [file_id, tree] : team.read_only_trees) {
+    proto::StoredTeam::ReadOnlyTree& stored_tree = *stored.add_read_only_trees();
+    stored_tree.set_file_id(file_id);
+    stored_tree.set_end_time_unix_ms(tree.end_time_unix_ms);
+    stored_tree.set_size(tree.size);
+    stored_tree.set_charged_bytes(tree.charged_bytes);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
@@ -18,7 +19,7 @@ absl::Status CheckQuantity(const Team& team, std::string_view unit, int64_t Usag
                            uint64_t quota, const Usage& active_change, const Usage& trash_change) {
   if (quota == 0) return absl::OkStatus();
   const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
-  const int64_t used = team.GetActiveUsage().*quantity;
+  const int64_t used = team.GetChargedUsage().*quantity;
   const int64_t growth = active_change.*quantity;
   if (growth > 0 && used + growth > limit) {
     return MakeQuotaError(absl::StrFormat(
@@ -40,7 +41,7 @@ absl::Status CheckQuantity(const Team& team, std::string_view unit, int64_t Usag
 uint64_t GetAvailableQuantity(const Team& team, int64_t Usage::* quantity, uint64_t quota) {
   const auto limit = static_cast<int64_t>(std::min<uint64_t>(quota, kMaxTeamBytes));
   const int64_t active_limit = std::min(limit, 2 * limit - team.trashed_usage.*quantity);
-  return std::max<int64_t>(active_limit - team.GetActiveUsage().*quantity, 0);
+  return std::max<int64_t>(active_limit - team.GetChargedUsage().*quantity, 0);
 }
 
 }  // namespace
@@ -121,10 +122,7 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
   const Team& team = teams_[team_id];
   const Usage growth = active_change + trash_change;
   RETURN_IF_ERROR(CheckEntryCount(growth.GetEntryCount()));
-  if ((team.GetActiveUsage() + team.trashed_usage + growth).byte_count > kMaxTeamBytes) {
-    return MakeQuotaError(absl::StrFormat("the files of team %s would exceed the limit of %d bytes",
-                                          team.name, kMaxTeamBytes));
-  }
+  RETURN_IF_ERROR(CheckTotalBytes(team_id, growth.byte_count));
   RETURN_IF_ERROR(CheckQuantity(team, "bytes", &Usage::byte_count, team.max_bytes, active_change,
                                 trash_change));
   RETURN_IF_ERROR(CheckQuantity(team, "files", &Usage::file_count, team.max_files, active_change,
@@ -134,6 +132,15 @@ absl::Status TeamTable::CheckQuota(TeamId team_id, const Usage& active_change,
       std::min<uint64_t>(team.max_files, kMaxEntryCount) * kMaxPathDepth;
   return CheckQuantity(team, "directories", &Usage::directory_count, max_directories, active_change,
                        trash_change);
+}
+
+absl::Status TeamTable::CheckTotalBytes(TeamId team_id, int64_t added_bytes) const {
+  const Team& team = teams_[team_id];
+  if ((team.GetActiveUsage() + team.trashed_usage).byte_count + added_bytes <= kMaxTeamBytes) {
+    return absl::OkStatus();
+  }
+  return MakeQuotaError(absl::StrFormat("the files of team %s would exceed the limit of %d bytes",
+                                        team.name, kMaxTeamBytes));
 }
 
 absl::Status TeamTable::CheckEntryCount(int64_t added_count) const {
@@ -161,8 +168,12 @@ absl::StatusOr<int64_t> TeamTable::CountAllocatableChunks(
   const auto clamp_size = [](uint64_t size) {
     return static_cast<int64_t>(std::min<uint64_t>(size, kMaxTeamBytes));
   };
-  const int64_t limit =
-      2 * clamp_size(team.max_bytes) + clamp_size(request.overhead_allowance_bytes());
+  int64_t limit = 2 * clamp_size(team.max_bytes) + clamp_size(request.overhead_allowance_bytes());
+  // A write in place adds no size, but the read-only snapshots keep what it replaces.
+  if (cluster_.HasFeatureLevel(kFeatureLevel4)) {
+    const int64_t excess = team.GetChargedUsage().byte_count - clamp_size(team.max_bytes);
+    limit -= std::clamp<int64_t>(excess, 0, limit);
+  }
   const int64_t chunk_count =
       (limit - overhead.unreferenced_bytes) / clamp_size(request.chunk_bytes()) -
       overhead.open_chunk_count;
@@ -193,6 +204,40 @@ void TeamTable::SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel l
   } else {
     grants[grantee_id] = level;
     grantors_[grantee_id].insert(team_id);
+  }
+}
+
+void TeamTable::SetReadOnlyTree(TeamId team_id, FileId file_id, const ReadOnlyTree& tree) {
+  Team& team = GetMutable(team_id);
+  const ReadOnlyTree previous = std::exchange(team.read_only_trees[file_id], tree);
+  team.uncharged_bytes +=
+      (tree.size - tree.charged_bytes) - (previous.size - previous.charged_bytes);
+}
+
+void TeamTable::RemoveReadOnlyTree(TeamId team_id, FileId file_id) {
+  if (!teams_[team_id].read_only_trees.contains(file_id)) return;
+  SetReadOnlyTree(team_id, file_id, {});
+  GetMutable(team_id).read_only_trees.erase(file_id);
+}
+
+void TeamTable::RemoveReadOnlyTrees(
+    TeamId team_id, absl::FunctionRef<bool(FileId, const ReadOnlyTree&)> predicate) {
+  std::vector<FileId> file_ids;
+  for (const auto& [file_id, tree] : teams_[team_id].read_only_trees) {
+    if (predicate(file_id, tree)) file_ids.push_back(file_id);
+  }
+  for (const FileId file_id : file_ids) RemoveReadOnlyTree(team_id, file_id);
+}
+
+void TeamTable::SetSnapshotCharges(const proto::SetSnapshotCharges& command) {
+  if (command.team_id() >= teams_.GetSize()) return;
+  for (const proto::SetSnapshotCharges::Charge& charge : command.charges()) {
+    const auto& trees = teams_[command.team_id()].read_only_trees;
+    const auto entry = trees.find(charge.file_id());
+    if (entry == trees.end()) continue;
+    ReadOnlyTree tree = entry->second;
+    tree.charged_bytes = static_cast<int64_t>(std::min<uint64_t>(charge.bytes(), tree.size));
+    SetReadOnlyTree(command.team_id(), charge.file_id(), tree);
   }
 }
 

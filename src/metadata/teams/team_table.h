@@ -14,6 +14,7 @@
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/namespace/inode_table.h"
 #include "metadata/teams/usage.h"
+#include "proto/command.pb.h"
 #include "proto/master.pb.h"
 #include "rpc/credentials.h"
 
@@ -25,9 +26,18 @@ inline bool IsRestricted(const proto::KeyOptions& key) {
   return key.forbids_purge() || !key.path().empty() || key.expiry_time_unix_ms() != 0;
 }
 
+// A read-only snapshot, or an expired one that has not been changed.
+struct ReadOnlyTree {
+  int64_t end_time_unix_ms = 0;
+  int64_t size = 0;
+  // The part of `size` that counts against the quota.
+  int64_t charged_bytes = 0;
+};
+
 struct Team {
-  // What the quota limits.
   Usage GetActiveUsage() const { return linked_usage + staged_usage; }
+  // What the quota limits.
+  Usage GetChargedUsage() const { return GetActiveUsage() - Usage{.byte_count = uncharged_bytes}; }
 
   // Empty for a removed team.
   std::string name;
@@ -39,8 +49,10 @@ struct Team {
   absl::btree_set<uint64_t> key_ids;
   // For those of `key_ids` that have any.
   absl::btree_map<uint64_t, proto::KeyOptions> key_options;
-  // The end of each read-only snapshot, by the id of its directory. Some may have ended.
-  absl::btree_map<FileId, int64_t> read_only_trees;
+  // By the id of the top inode.
+  absl::btree_map<FileId, ReadOnlyTree> read_only_trees;
+  // The sum over `read_only_trees`.
+  int64_t uncharged_bytes = 0;
 
   // Derived from the inodes.
   Usage linked_usage;
@@ -69,7 +81,7 @@ class TeamTable {
   size_t GetTeamCount() const { return teams_.GetSize(); }
   const Team& operator[](TeamId team_id) const { return teams_[team_id]; }
 
-  // The name, the grants and the usage must not be changed.
+  // The name, the grants, the read-only trees and the usage must not be changed.
   Team& GetMutable(TeamId team_id) { return teams_.GetMutable(team_id); }
 
   const absl::btree_map<std::string, TeamId>& GetIdsByName() const { return ids_by_name_; }
@@ -96,6 +108,9 @@ class TeamTable {
   absl::Status CheckQuota(TeamId team_id, const Usage& active_change,
                           const Usage& trash_change = {}) const;
 
+  // The part of CheckQuota() that limits the sizes of a team's files, charged or not.
+  absl::Status CheckTotalBytes(TeamId team_id, int64_t added_bytes) const;
+
   // The part of CheckQuota() that limits the inodes of all teams.
   absl::Status CheckEntryCount(int64_t added_count) const;
 
@@ -103,7 +118,8 @@ class TeamTable {
   proto::QuotaBalance GetQuotaBalance(TeamId team_id) const;
 
   // Returns how many more chunks the team may open, or ResourceExhausted if none. The capacity of
-  // its open chunks and its unreferenced bytes may reach twice the quota plus the allowance.
+  // its open chunks and its unreferenced bytes may reach twice the quota plus the allowance,
+  // less the amount by which the team exceeds the quota.
   absl::StatusOr<int64_t> CountAllocatableChunks(TeamId team_id, const ChunkOverhead& overhead,
                                                  const proto::AllocateChunks& request) const;
 
@@ -114,6 +130,14 @@ class TeamTable {
   // Visits the teams whose files `caller` may read.
   void VisitReadableTeams(TeamId caller, absl::FunctionRef<void(const Team&)> visitor) const;
   void SetGrant(TeamId team_id, TeamId grantee_id, proto::AccessLevel level);
+
+  // Adds or replaces an entry of Team::read_only_trees.
+  void SetReadOnlyTree(TeamId team_id, FileId file_id, const ReadOnlyTree& tree);
+  // Ignores an id that has no entry. The tree is then charged in full.
+  void RemoveReadOnlyTree(TeamId team_id, FileId file_id);
+  void RemoveReadOnlyTrees(TeamId team_id,
+                           absl::FunctionRef<bool(FileId, const ReadOnlyTree&)> predicate);
+  void SetSnapshotCharges(const proto::SetSnapshotCharges& command);
 
   // `team.name` must be new or empty.
   TeamId AddTeam(Team team);

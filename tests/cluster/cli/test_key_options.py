@@ -250,10 +250,10 @@ def test_team_cannot_change_or_remove_a_read_only_snapshot(shared_cluster, team)
             ("mv", "--overwrite", "./other", file), ("attributes", file, "--set=a=b"),
             ("attributes", snapshot, "--set=a=b"), ("lock", "--for=2h", file),
             ("undelete", "./deleted", "--to", f"{file}2"), ("snapshot", "./other", f"{file}2"),
-            ("concat", "./other", f"{file}2"), ("rm", "-r", snapshot), ("mv", snapshot, "./moved")):
+            ("concat", "./other", f"{file}2"), ("rm", "-r", snapshot), ("mv", snapshot, "./moved"),
+            ("rm", "./locked")):
         assert "read-only snapshot" in owner.get_error(*team.expand_paths(arguments), stdin=b"2")
-    for arguments in (("rm", "-r", "--purge", "./all"), ("mv", "./all", "./moved"),
-                      ("rm", "./locked")):
+    for arguments in (("rm", "-r", "--purge", "./all"), ("mv", "./all", "./moved")):
         assert "retention lock" in owner.get_error(*team.expand_paths(arguments))
 
     assert describe_tree(owner, snapshot) == original
@@ -261,6 +261,24 @@ def test_team_cannot_change_or_remove_a_read_only_snapshot(shared_cluster, team)
     owner.run_command("snapshot", snapshot, f"{team.root}/live")
     owner.run_command("rm", f"{team.root}/live/inner/file")
     shared_cluster.run_command("rm", "-r", snapshot)
+
+
+def test_read_only_snapshots_are_charged_for_the_bytes_that_they_alone_keep(shared_cluster, team):
+    def get_used_bytes():
+        return team.owner.get_report("team", "list", team.name)[0]["used_bytes"]
+
+    shared_cluster.run_command("team", "quota", team.name, "--bytes=4MiB")
+    file = f"{team.root}/live/file"
+    team.owner.run_command("put", "--parents", "-", file, stdin=generate_bytes(3 * MIB))
+    for name in ("monday", "tuesday"):
+        team.owner.run_command("snapshot", "--read-only", "--expires=1h", f"{team.root}/live",
+                               f"{team.root}/{name}")
+    assert get_used_bytes() == 3 * MIB
+
+    team.owner.run_command("write", "--offset=1000", "-", file, stdin=generate_bytes(MIB))
+
+    wait_until(lambda: get_used_bytes() == 4 * MIB)
+    assert "quota" in team.owner.get_error("put", "-", f"{team.root}/new", stdin=b"1")
 
 
 def test_read_only_snapshot_becomes_an_ordinary_one(team):
