@@ -6,6 +6,7 @@
 
 #include "runtime/synchronization.h"
 #include "simulation/harness/control_fixture.h"
+#include "simulation/harness/reader_crowd.h"
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/repair/last_replica_fixture.h"
 
@@ -39,6 +40,20 @@ class ClusterScenario : public ControlTest {
     return delegation;
   }
 };
+
+TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
+  options_.chunkservers_per_rack = 3;
+  options_.use_encryption = false;
+  options_.bandwidth.host_bandwidth = 25'000'000;
+  options_.master.chunk_bytes = kMiB;
+  options_.master.control.dead_timeout = 3s;
+  StartCluster(384);
+  std::optional<ReaderCrowd> crowd;
+  GetWorld().GetEvents().ScheduleAfter(
+      2s, [&] { crowd.emplace(*cluster_, 200, "/data/file", content_.Slice(0, 32 * kMiB)); });
+  RecordProperty("excess_seconds", absl::StrCat(MeasureRackRepair()));
+  EXPECT_OK(crowd.value().WaitForReaders().status);
+}
 
 class RefusedPublicationScenario : public ClusterScenario {
  protected:

@@ -84,3 +84,10 @@ def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
 def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_short_repair_beside_readers_of_one_file_meets_the_bound(measure_scenario):
+    """Not strict, because most changes alter the schedule."""
+    seconds = measure_scenario("ShortRepairBesideReadersOfOneFile", "excess_seconds")
+    check_promise(seconds <= 0, f"the repair exceeded its bound by {seconds} s")

@@ -18,9 +18,7 @@ pytestmark = [pytest.mark.timed, pytest.mark.root]
 FIFO_TOPOLOGY = Topology(host_bandwidth=50 * MEGABIT, rack_bandwidth=100 * MEGABIT)
 QUEUED_TOPOLOGY = replace(FIFO_TOPOLOGY, has_repair_queue=True)
 DEAD_TIMEOUT_SECONDS = 3
-# The meter takes every fetch between chunkservers for repair, so clients must cause none.
-SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s",
-            "chunkserver.cache_size": "0B"}
+SETTINGS = {"chunk.size": "1MiB", "liveness.dead_timeout": f"{DEAD_TIMEOUT_SECONDS}s"}
 MAX_FAILOVER_SECONDS = 3
 MIN_SATURATION = 0.8
 # The load that saturates the uplinks uses about seven cores.
@@ -31,9 +29,11 @@ LOST_RACK = "rack12"
 SURVIVING_UPLINKS = [f"{rack}_out" for rack in FIFO_TOPOLOGY.list_racks() if rack != LOST_RACK]
 
 
-def start_load(cluster, roofline_fraction, file_size="12MiB"):
+def start_load(cluster, roofline_fraction, file_size="12MiB", fails_fast=True):
+    """The library fails fast by default, and the commands and the mount wait."""
     rate = roofline_fraction * cluster.network.topology.compute_roofline(is_degraded=False)
-    return ArchiveLoad(cluster, rate, "--request-size=256KiB", f"--file-size={file_size}")
+    return ArchiveLoad(cluster, rate, "--request-size=256KiB", f"--file-size={file_size}",
+                       *(["--fail-fast"] if fails_fast else []))
 
 
 def list_dead_servers(cluster):
@@ -65,9 +65,14 @@ def lose_rack(cluster, during_repair=lambda: None):
     return fault_time, meter.stop_sampling()
 
 
+def count_repair_bytes(traffic):
+    return sum(traffic.get_bytes("repair", link) for link in SURVIVING_UPLINKS)
+
+
 def audit_rack_loss(cluster, fault_time, traffic):
     audit = audit_repair(cluster, LOST_RACK)
     assert list_dead_servers(cluster) == list_servers(cluster, LOST_RACK)
+    assert count_repair_bytes(traffic) >= audit.lost_bytes, "the meter has missed repair traffic"
     loss = RackLoss(
         traffic, audit.lost_bytes, audit.end_time - fault_time,
         DEAD_TIMEOUT_SECONDS
@@ -78,24 +83,25 @@ def audit_rack_loss(cluster, fault_time, traffic):
     return loss
 
 
-def lose_rack_under_overload(cluster, during_repair=lambda: None):
+def lose_rack_under_overload(cluster, during_repair=lambda: None, fails_fast=True):
     if len(os.sched_getaffinity(0)) < MIN_CORE_COUNT:
         pytest.skip(f"saturating the links needs {MIN_CORE_COUNT} cores")
-    with start_load(cluster, roofline_fraction=2):
+    with start_load(cluster, roofline_fraction=2, fails_fast=fails_fast):
         fault_time, traffic = lose_rack(cluster, during_repair)
     return audit_rack_loss(cluster, fault_time, traffic)
 
 
-def lose_rack_under_saturation(cluster, during_repair=lambda: None):
-    loss = lose_rack_under_overload(cluster, during_repair)
+def lose_rack_under_saturation(cluster, during_repair=lambda: None, fails_fast=True):
+    loss = lose_rack_under_overload(cluster, during_repair, fails_fast)
     assert loss.traffic.get_mean_share("total", SURVIVING_UPLINKS) >= MIN_SATURATION
     return loss
 
 
 @pytest.mark.parametrize("topology", [FIFO_TOPOLOGY, QUEUED_TOPOLOGY], ids=["fifo", "queued"])
-def test_repair_on_saturated_links_keeps_cap_and_bound(topology):
+@pytest.mark.parametrize("fails_fast", [True, False], ids=["failing_fast", "waiting"])
+def test_repair_on_saturated_links_keeps_cap_and_bound(topology, fails_fast):
     with run_testbed(topology, SETTINGS) as cluster:
-        loss = lose_rack_under_saturation(cluster)
+        loss = lose_rack_under_saturation(cluster, fails_fast=fails_fast)
 
     assert loss.traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
     assert loss.repair_seconds <= loss.bound_seconds
@@ -152,19 +158,19 @@ def test_meter_attributes_the_traffic_of_an_idle_cluster_to_repair():
     links = SURVIVING_UPLINKS[5:]
     assert loss.traffic.get_mean_share("repair", links) >= (
         0.9 * loss.traffic.get_mean_share("total", links))
-    repair_bytes = sum(loss.traffic.get_bytes("repair", link) for link in SURVIVING_UPLINKS)
-    assert loss.lost_bytes <= repair_bytes <= 1.1 * loss.lost_bytes
+    assert count_repair_bytes(loss.traffic) <= 1.1 * loss.lost_bytes
     assert loss.traffic.find_peak_repair_share()[0] <= REPAIR_SHARE
 
 
 def test_one_way_links_to_leader_cause_no_death_or_client_error():
     with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
         leader_host = cluster.hosts[cluster.get_leader().name].get_name()
-        with start_load(cluster, roofline_fraction=0.3, file_size="2MiB"):
+        with start_load(cluster, roofline_fraction=0.3, file_size="2MiB") as load:
             cluster.network.drop_packets(("rack11", leader_host), (leader_host, "rack12"))
             time.sleep(2 * DEAD_TIMEOUT_SECONDS)
             cluster.network.heal_partitions()
 
+        assert load.report["refused"] == 0
         assert list_dead_servers(cluster) == set()
         wait_until(lambda: not cluster.find_underreplicated_chunks(list_file_paths(cluster)))
 
@@ -186,7 +192,7 @@ def test_returning_rack_is_adopted_without_copying():
 
 def test_rack_that_returns_during_repair_keeps_cap_and_ends_with_three_replicas():
     with run_testbed(FIFO_TOPOLOGY, SETTINGS) as cluster:
-        with start_load(cluster, roofline_fraction=0.5, file_size="6MiB"):
+        with start_load(cluster, roofline_fraction=0.5, file_size="6MiB") as load:
             meter = TrafficMeter(cluster.network)
             cluster.cut_rack_power(LOST_RACK)
             wait_until(lambda: cluster.get_report("status")["traffic"]["repair"] > 0)
@@ -198,4 +204,5 @@ def test_rack_that_returns_during_repair_keeps_cap_and_ends_with_three_replicas(
         assert cluster.find_underreplicated_chunks(list_file_paths(cluster)) == []
         assert list_dead_servers(cluster) == list_servers(cluster, LOST_RACK)
     print(f"peak={traffic.find_peak_repair_share()}")
+    assert load.report["refused"] == 0
     assert 0 < traffic.find_peak_repair_share()[0] <= REPAIR_SHARE

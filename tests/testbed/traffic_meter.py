@@ -1,10 +1,11 @@
 """Measures the total and the repair traffic of every link with nftables counters.
 
-Repair is recognized without help from the product. Between two chunkservers, a write chain sends
-its data from the connecting side to the listening side, and only a repair fetches data the other
-way. So a connection between chunkservers counts as repair, in both directions, from the first
-full-sized segment that its listening side sends. A batch of errors can fill such a segment too, so
-the full-sized segments of a connecting side that was already sending them remain write traffic.
+Between two chunkservers, a write chain sends its data from the connecting side to the listening
+side, and a fetch the other way. Fetches for a client's read, which fill a cache or decode a block,
+have the default traffic class. So a connection between chunkservers counts as repair, in both
+directions, from the first full-sized segment of class AF11 that its listening side sends. A repair
+without that class would go uncounted, so the caller must compare the count with the lost bytes.
+The full-sized segments of a connecting side that was already sending them remain write traffic.
 """
 
 import bisect
@@ -95,7 +96,8 @@ def format_ruleset(links: list[str], hooks: list[str],
         "chain repair {", *format_counting_rules("repair"), "}",
         "chain total {", *format_counting_rules("total"),
         f"ip saddr {{ {servers} }} ip daddr {{ {servers} }} tcp sport {CHUNKSERVER_PORTS} "
-        f"meta length >= {SEGMENT_PAYLOAD_BYTES} add @repair_connections {{ {source_first} }}",
+        f"ip dscp af11 meta length >= {SEGMENT_PAYLOAD_BYTES} "
+        f"add @repair_connections {{ {source_first} }}",
         f"{source_first} @repair_connections goto repair",
         f"meta length >= {SEGMENT_PAYLOAD_BYTES} {destination_first} @write_connections accept",
         f"{destination_first} @repair_connections goto repair",

@@ -7,6 +7,7 @@
 
 #include "cli/bench/arrival_schedule.h"
 #include "cli/bench/report.h"
+#include "common/status.h"
 
 namespace rackfs {
 namespace {
@@ -22,12 +23,15 @@ struct Completion {
   Arrival arrival;
   Duration latency{};
   bool is_dropped = false;
+  bool is_refused = false;
+  // OK for a request that was dropped or refused.
   absl::Status status;
 };
 
 // Executes arrivals until one is scheduled after `end_time`, which another thread may lower.
 std::vector<Completion> RunWorker(ArchiveDataset& dataset, ArrivalSchedule& schedule,
-                                  TimePoint start_time, const std::atomic<Duration>& end_time) {
+                                  TimePoint start_time, const std::atomic<Duration>& end_time,
+                                  bool expects_refusals) {
   std::vector<Completion> completions;
   while (true) {
     const Arrival arrival = schedule.TakeArrival();
@@ -47,6 +51,9 @@ std::vector<Completion> RunWorker(ArchiveDataset& dataset, ArrivalSchedule& sche
               ? dataset.ReadRecord(arrival.team_index, arrival.file_index, arrival.random_bits)
               : dataset.AppendRecord(arrival.team_index, arrival.file_index);
     }
+    completion.is_refused =
+        expects_refusals && GetReason(completion.status) == ErrorReason::kOverloaded;
+    if (completion.is_refused) completion.status = absl::OkStatus();
     completion.latency = Clock::now() - scheduled_time;
   }
 }
@@ -55,7 +62,8 @@ template <typename Predicate>
 Json SummarizeMatching(const std::vector<Completion>& completions, Predicate is_included) {
   std::vector<Duration> latencies;
   for (const Completion& completion : completions) {
-    if (is_included(completion.arrival)) latencies.push_back(completion.latency);
+    if (!completion.is_refused && is_included(completion.arrival))
+      latencies.push_back(completion.latency);
   }
   return SummarizeLatencies(std::move(latencies));
 }
@@ -66,7 +74,7 @@ Json BuildReport(const std::vector<Completion>& completions, uint64_t record_byt
   uint64_t completed_bytes = 0;
   std::vector<uint64_t> bytes_by_second;
   for (const Completion& completion : completions) {
-    if (completion.is_dropped || !completion.status.ok()) continue;
+    if (completion.is_dropped || completion.is_refused || !completion.status.ok()) continue;
     const Duration completion_time = FromSeconds(completion.arrival.seconds) + completion.latency;
     elapsed_time = std::max(elapsed_time, completion_time);
     completed_bytes += record_bytes;
@@ -80,6 +88,7 @@ Json BuildReport(const std::vector<Completion>& completions, uint64_t record_byt
           {"errors", std::ranges::count_if(
                          completions, [](const Completion& item) { return !item.status.ok(); })},
           {"dropped", std::ranges::count_if(completions, &Completion::is_dropped)},
+          {"refused", std::ranges::count_if(completions, &Completion::is_refused)},
           {"latency", SummarizeMatching(completions, [](const Arrival&) { return true; })},
           {"read_latency",
            SummarizeMatching(completions, [](const Arrival& item) { return item.is_read; })},
@@ -106,8 +115,9 @@ absl::Status RunArchiveLoad(ArchiveDataset& dataset, const ArchiveLayout& layout
     std::vector<std::jthread> workers;
     workers.reserve(kWorkerCount);
     for (std::vector<Completion>& completions : worker_completions) {
-      workers.emplace_back(
-          [&] { completions = RunWorker(dataset, schedule, start_time, end_time); });
+      workers.emplace_back([&] {
+        completions = RunWorker(dataset, schedule, start_time, end_time, load.expects_refusals);
+      });
     }
     while (!stop_token.stop_requested() && Clock::now() < start_time + load.duration) {
       std::this_thread::sleep_for(kStopPollInterval);

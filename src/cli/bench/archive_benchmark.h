@@ -13,6 +13,8 @@ struct ArchiveLoad {
   uint64_t seed = 1;
   uint64_t offered_bytes_per_second = 0;
   Duration duration{};
+  // If set, ErrorReason::kOverloaded is counted as a refusal instead of an error.
+  bool expects_refusals = false;
 };
 
 // Offers Poisson arrivals of 70% reads and 30% appends to Zipf-distributed teams and files of

@@ -60,15 +60,20 @@ void AddArchiveCommand(Command& bench) {
   const auto& record_bytes =
       command.AddSizeOption("--request-size", "Size of each read and append (default 4MiB)");
   const auto& verify_all = command.AddFlag("--verify-all", "Read every record after the load");
+  const auto& fails_fast = command.AddFlag(
+      "--fail-fast",
+      "Let an overloaded cluster refuse requests, as the library does by default, and count them");
   const auto& keep_files = command.AddFlag("--keep", "Keep the files afterwards");
   const auto& is_json = command.AddJsonFlag();
   SetClientConfigAction(command, [&](ClientConfig config) {
     const ArchiveLayout layout = {team_count.value_or(8), file_count.value_or(4),
                                   file_bytes.value_or(32 * kMiB), record_bytes.value_or(4 * kMiB),
                                   team_prefix.value_or("bench")};
-    const ArchiveLoad load = {seed.value_or(1), rate.value_or(200'000'000), duration.value_or(10s)};
+    const ArchiveLoad load = {seed.value_or(1), rate.value_or(200'000'000), duration.value_or(10s),
+                              fails_fast};
     RETURN_IF_ERROR(ValidateArguments(layout, load));
 
+    config.fails_fast_on_overload = fails_fast;
     ArchiveDataset dataset(std::move(config), layout, load.seed);
     absl::Status status = RunLoad(dataset, layout, load, verify_all, is_json);
     if (!keep_files) status.Update(dataset.RemoveFiles());

@@ -53,8 +53,6 @@ absl::Status ArchiveDataset::CreateTeam(size_t team_index) {
   ClientConfig config = config_;
   config.access_key = key->access_key;
   config.secret_key = key->secret_key;
-  // The workers bound the pending requests, and the load reports an excess as latency and drops.
-  config.fails_fast_on_overload = false;
   for (size_t index = 0; index * (team_index + 1) < kClientsOfBusiestTeam; ++index) {
     ASSIGN_OR_RETURN(team.clients.emplace_back(), Client::Create(config));
   }
