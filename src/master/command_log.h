@@ -41,6 +41,7 @@ class CommandLog : public MasterContext {
   RestoreEvidence& GetRestoreEvidence() override { return restore_evidence_; }
 
   bool HasClientState() const override;
+  bool HasStorageRules() const override { return state_.GetStorageRuleVersion() != 0; }
 
   uint64_t GetClientRequestCount() const override;
 

@@ -162,7 +162,8 @@ Task<absl::Status> Master::Start() {
   runtime_.Spawn(UpdateSnapshotCharges(runtime_, components_->log));
   components_->team_load.Start();
   components_->compactor.Start();
-  runtime_.Spawn(MaintainParity(runtime_, components_->controller, options_.settings));
+  runtime_.Spawn(MaintainParity(runtime_, components_->controller, components_->log.GetState(),
+                                options_.settings));
   co_return absl::OkStatus();
 }
 

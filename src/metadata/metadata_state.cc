@@ -309,6 +309,8 @@ uint64_t MetadataState::ScanFiles(uint64_t cursor, size_t slot_count,
   return cursor < inodes.GetSlotCount() ? cursor : 0;
 }
 
+uint64_t MetadataState::GetStorageRuleVersion() const { return tables_->storage_rule_version; }
+
 bool MetadataState::HasCollectableGarbage() const {
   return metadata::GetGarbageCount(*tables_) > 0 && tables_->copier.GetPendingSnapshotCount() == 0;
 }

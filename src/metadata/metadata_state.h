@@ -142,6 +142,8 @@ class MetadataState : public StateMachine {
 
   // For the scans of the leader. Installing a snapshot invalidates the reference.
   const metadata::Tables& GetTables() const { return *tables_; }
+  // Changes with each SetStorageClass, and is zero before the first.
+  uint64_t GetStorageRuleVersion() const;
 
   // True if MaintainNamespace has released files to free, and no tree snapshot delays that.
   bool HasCollectableGarbage() const;

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include <absl/container/btree_set.h>
 
+#include "common/clock.h"
 #include "metadata/cluster/chunk_table.h"
+#include "metadata/cluster/stripe_table.h"
 #include "proto/storage_class.pb.h"
 
 namespace rackfs {
@@ -50,6 +53,14 @@ class ChunkClasses {
 
   // What ClusterStatus.cold reports, apart from `scan_age_ms`.
   proto::ColdStatus status;
+  // The start of the survey from which its counts are.
+  std::optional<TimePoint> survey_time;
+  // Of the latest GetClusterStatusRequest.starts_encoding.
+  TimePoint request_time = TimePoint::min();
+  // The chunks of ColdStatus.remainder_bytes.
+  absl::btree_set<ChunkId> remainder_chunk_ids;
+  // The standard stripes that are to be replaced, because they keep members from becoming cold.
+  absl::btree_set<StripeId> vacated_stripe_ids;
 
  private:
   UseMap uses_;

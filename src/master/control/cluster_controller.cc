@@ -2,6 +2,7 @@
 
 #include "master/control/leader_term.h"
 #include "master/control/liveness/history_confirmer.h"
+#include "master/control/placement/cold_code.h"
 #include "master/control/server_administration.h"
 
 namespace rackfs {
@@ -32,10 +33,18 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> ClusterController::ChoosePlace
   return term->ChoosePlacement(avoided_disk_ids, writer_rack);
 }
 
+absl::Status ClusterController::CheckColdCodeFits() {
+  ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  return ChooseColdCode(term->GetContext().GetCatalog()).status();
+}
+
 absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest& request,
                                            proto::ClusterStatus& status) {
   ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
-  if (request.starts_encoding()) term->GetEncodingState().is_pass_requested = true;
+  if (request.starts_encoding()) {
+    term->GetEncodingState().is_pass_requested = true;
+    term->GetChunkClasses().request_time = term->GetContext().GetTime();
+  }
   term->FillStatus(request, status);
   return absl::OkStatus();
 }

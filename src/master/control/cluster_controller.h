@@ -48,6 +48,9 @@ class ClusterController {
   absl::StatusOr<std::array<DiskId, kReplicaCount>> ChoosePlacement(
       std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack);
 
+  // Returns the error of ChooseColdCode().
+  absl::Status CheckColdCodeFits();
+
   // Sets every field except `leader`, `masters` and `busiest_teams`.
   absl::Status FillStatus(const proto::GetClusterStatusRequest& request,
                           proto::ClusterStatus& status);

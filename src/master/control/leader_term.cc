@@ -136,6 +136,12 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
     status.mutable_parity()->set_tolerated_server_failures(CountToleratedServerFailures(*spread));
   }
+  if (context_.master.HasStorageRules()) {
+    *status.mutable_cold() = chunk_classes_.status;
+    if (const std::optional<TimePoint> survey_time = chunk_classes_.survey_time) {
+      status.mutable_cold()->set_scan_age_ms(ToMilliseconds(context_.GetTime() - *survey_time) + 1);
+    }
+  }
   if (context_.GetCatalog().GetZoneCount() > 0) {
     status.set_is_spread_over_zones(rebalancer_.GetZoneSpreader().IsSpreadComplete());
   }

@@ -42,7 +42,7 @@ class LeaderTerm final : public ClusterObserver {
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
   DeletionChecker& GetDeletionChecker() { return deletion_checker_; }
-  const RedundancyTracker& GetTracker() const { return tracker_; }
+  RedundancyTracker& GetTracker() { return tracker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }
   // Like HasWaitingRepairs(), but false if only trims, drains and moves are queued.

@@ -36,6 +36,9 @@ class MasterContext {
   // True while a client session exists, or the files that ended with one still reference chunks.
   virtual bool HasClientState() const = 0;
 
+  // True once a directory has had a storage class.
+  virtual bool HasStorageRules() const = 0;
+
   // See BatchResponse.history_version.
   virtual uint64_t GetHistoryVersion() const = 0;
 

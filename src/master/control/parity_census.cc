@@ -37,15 +37,18 @@ void ParityCensus::RecordChunkChange(ChunkId chunk_id) {
 
 bool ParityCensus::LacksParity(ChunkSlot slot) const {
   const ChunkTable& chunks = context_.GetChunks();
+  const StripeTable& stripes = context_.GetState().GetStripes();
   return chunks.IsSlotUsed(slot) && chunks.GetRecords()[slot].is_sealed &&
          chunks.GetRecords()[slot].referenced_bytes > 0 &&
-         !context_.GetState().GetStripes().IsCommittedMember(chunks.GetChunkId(slot));
+         !stripes.IsCommittedMember(chunks.GetChunkId(slot)) &&
+         !stripes.IsCommittedMember(chunks.GetChunkId(slot), proto::STORAGE_CLASS_COLD);
 }
 
 void ParityCensus::FillStatus(proto::ClusterStatus::Parity& parity) const {
   const StripeTable& stripes = context_.GetState().GetStripes();
   parity.set_pending_stripes(stripes.GetPendingStripeIds().size());
-  parity.set_stripes(stripes.GetStripeCount() - parity.pending_stripes());
+  parity.set_stripes(stripes.GetStripeCount() - stripes.GetCommittedColdCount() -
+                     parity.pending_stripes());
   parity.set_is_counting(!has_scanned_table_ || !changed_page_indexes_.empty());
   if (!has_scanned_table_) return;
   parity.set_chunks_without_parity(totals_.unprotected_count);
@@ -62,6 +65,8 @@ void ParityCensus::CountPage(size_t page_index) {
     if (!chunks.IsSlotUsed(slot)) continue;
     const ChunkRecord& record = chunks.GetRecords()[slot];
     const ChunkId chunk_id = chunks.GetChunkId(slot);
+    if (context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))
+      continue;
     if (LacksParity(slot)) {
       ++counts.unprotected_count;
       counts.unprotected_bytes += record.length;

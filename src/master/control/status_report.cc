@@ -188,6 +188,19 @@ void PublishParityMetrics(const proto::ClusterStatus& status) {
             status.has_parity() && parity.inactive_reason().empty() ? 1 : 0);
 }
 
+void PublishColdMetrics(const proto::ColdStatus& cold) {
+  const auto set_gauge = [](const std::string& name, const char* help, uint64_t value) {
+    GetGauge("rackfs_cluster_cold_" + name, help).Set(static_cast<double>(value));
+  };
+  set_gauge("bytes", "Data with one copy in cold stripes", cold.cold_bytes());
+  set_gauge("overhead_bytes", "Cold parity and the deleted chunks that it keeps",
+            cold.overhead_bytes());
+  set_gauge("bytes_to_encode", "Data that waits for a cold stripe", cold.bytes_to_encode());
+  set_gauge("bytes_to_reduce", "Data in cold stripes that still has three copies",
+            cold.bytes_to_reduce());
+  set_gauge("bytes_to_restore", "Cold data that waits for three copies", cold.bytes_to_restore());
+}
+
 void PublishFaultMetrics(const proto::ClusterStatus& status) {
   auto list_labels = [faults = status.faults()] {
     std::set<prometheus::Labels> label_sets;
@@ -309,6 +322,7 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
       .Set(status.has_backup_age_seconds() ? static_cast<double>(status.backup_age_seconds())
                                            : std::numeric_limits<double>::infinity());
   PublishParityMetrics(status);
+  PublishColdMetrics(status.cold());
   PublishFaultMetrics(status);
 }
 

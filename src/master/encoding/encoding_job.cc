@@ -4,8 +4,11 @@
 #include <bit>
 #include <iterator>
 
+#include <spdlog/spdlog.h>
+
 #include "common/crc32c.h"
 #include "common/error_proto.h"
+#include "common/metrics.h"
 #include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_sources.h"
 #include "protocol/chunkserver_methods.h"
@@ -53,12 +56,20 @@ Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id) {
   }
 }
 
-Task<absl::Status> EncodingJob::EncodeStripe(StripePlan plan) {
-  absl::Status status = co_await StartStripe(std::move(plan));
+Task<> EncodingJob::EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids) {
+  static auto& commits =
+      GetCounter("rackfs_master_encoded_stripes_total", "Stripes that were verified and committed");
+  static auto& failures =
+      GetCounter("rackfs_master_failed_stripes_total", "Attempts to encode a stripe that failed");
+  absl::Status status = co_await StartStripe(std::move(code), std::move(data_chunk_ids));
   if (status.ok()) status = co_await CompleteStripe();
   ReleaseServer();
   if (!status.ok()) co_await RemovePendingStripe(context_, stripe_id_);
-  co_return status;
+  throttle_.RemoveJob(job_id_);
+  (status.ok() ? commits : failures).Increment();
+  if (status.ok()) co_return;
+  spdlog::log(absl::IsDataLoss(status) ? spdlog::level::warn : spdlog::level::info,
+              "encoding failed: {}", status.ToString());
 }
 
 DiskIndex EncodingJob::AssignServer(const DiskList& candidates) {
@@ -77,24 +88,34 @@ void EncodingJob::ReleaseServer() {
     computing_servers_.erase(computing_servers_.find(*server));
 }
 
-Task<absl::Status> EncodingJob::StartStripe(StripePlan plan) {
+void EncodingJob::ChooseEncoder() {
+  DiskList& first_disks = parity_disks_.front();
+  if (first_disks.size() > 1) {
+    std::iter_swap(first_disks.begin(), std::ranges::find(first_disks, AssignServer(first_disks)));
+    return;
+  }
+  DiskList candidates;
+  for (const DiskList& disks : parity_disks_) candidates.push_back(disks.front());
+  first_disks.swap(*std::ranges::find(parity_disks_, DiskList{AssignServer(candidates)}));
+}
+
+Task<absl::Status> EncodingJob::StartStripe(proto::StripeCode code,
+                                            std::vector<ChunkId> data_chunk_ids) {
   CO_RETURN_IF_ERROR(context_.CheckActive());
   proto::ClusterCommand command;
   proto::StartStripe& start = *command.mutable_start_stripe();
-  start.mutable_code()->set_data_position_count(kMaxStripeDataCount);
-  std::vector<ServerSet> member_servers;
-  for (const StripePlan::Member& member : plan.members) {
-    start.add_data_chunk_ids(member.chunk_id);
-    member_servers.push_back(member.servers);
-    parity_length_ = std::max(parity_length_, member.length);
+  *start.mutable_code() = std::move(code);
+  for (const ChunkId chunk_id : data_chunk_ids) {
+    const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+    if (record == nullptr) {
+      co_return absl::AbortedError(absl::StrFormat("chunk was deleted: chunk_id=%016x", chunk_id));
+    }
+    start.add_data_chunk_ids(chunk_id);
+    parity_length_ = std::max<uint64_t>(parity_length_, record->length);
   }
-  while (parity_disks_.size() < kStripeParityCount) {
-    CO_ASSIGN_OR_RETURN(DiskList disks,
-                        term_.PlaceParity(StripeOccupancy(member_servers), spread_));
-    if (parity_disks_.empty())
-      std::iter_swap(disks.begin(), std::ranges::find(disks, AssignServer(disks)));
-    parity_disks_.push_back(disks);
-    member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
+  CO_ASSIGN_OR_RETURN(parity_disks_, callbacks_.place_parity());
+  ChooseEncoder();
+  for (const DiskList& disks : parity_disks_) {
     proto::StartStripe::ParityPlacement& placement = *start.add_parity_placements();
     for (const DiskIndex disk : disks) placement.add_disk_ids(context_.GetDiskId(disk));
     if (std::ranges::count(disks, GetEncoderDisk()) == 0) {
@@ -112,7 +133,7 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
   proto::ClusterCommand command;
   proto::CommitStripe& commit = *command.mutable_commit_stripe();
   commit.set_stripe_id(stripe_id_);
-  for (size_t index = 0; index < kStripeParityCount; ++index) {
+  for (size_t index = 0; index < parity_disks_.size(); ++index) {
     proto::ChunkSummary chunk;
     chunk.set_chunk_id(parity_chunk_ids_[index]);
     chunk.set_length(parity_length_);
@@ -183,7 +204,7 @@ absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const
   const std::span<const ChunkId> data_ids = stripe->GetDataChunkIds();
   // Each parity member must contribute to a decoded member, or be compared with the others.
   const std::span<const ChunkId> decoded_ids = data_ids.first(
-      phase == Phase::kVerification ? std::min(kStripeParityCount, data_ids.size()) : 0);
+      phase == Phase::kVerification ? std::min(parity_disks_.size(), data_ids.size()) : 0);
   absl::Status status;
   proto::StripeLayout layout =
       BuildStripeLayout(context_.GetState(), *stripe, [&](ChunkId chunk_id) -> DiskList {
@@ -198,7 +219,7 @@ absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const
         return {};
       });
   RETURN_IF_ERROR(status);
-  for (size_t index = 0; index < kStripeParityCount; ++index) {
+  for (size_t index = 0; index < parity_disks_.size(); ++index) {
     proto::StripeLayout::Member& parity =
         *layout.mutable_members(static_cast<int>(data_ids.size() + index));
     parity.mutable_chunk()->set_length(parity_length_);
@@ -214,8 +235,10 @@ Task<absl::StatusOr<Response>> EncodingJob::CallWithRate(Method<Request, Respons
                                                          DiskIndex disk, Request request,
                                                          ResourceList resources,
                                                          uint64_t byte_count) {
-  CO_ASSIGN_OR_RETURN(const uint64_t rate, co_await term_.GetRateQueue().ReserveRate(
-                                               resources, callbacks_.get_rate_fraction));
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t rate,
+      co_await term_.GetRateQueue().ReserveRate(
+          resources, std::bind_front(&EncodingThrottle::GetRateFraction, &throttle_, job_id_)));
   request.set_bytes_per_second(rate);
   absl::StatusOr<Response> reply;
   // After an abort, the request could create a replica whose deletion has already been executed.
@@ -259,7 +282,7 @@ ResourceList EncodingJob::ListResources(DiskIndex disk,
       CountInputs(request.stripe(), request.offset() + request.length() - 1);
   return ListStripeResources(context_.GetServers(), term_.GetBudget(), request.stripe(), disk,
                              request.offset(), input_count,
-                             request.stores_parity() ? kStripeParityCount : 0);
+                             request.stores_parity() ? parity_disks_.size() : 0);
 }
 
 Task<absl::Status> EncodingJob::DistributeParity(proto::ChunkSummary parity, DiskList disks) {

@@ -5,10 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include <absl/container/btree_set.h>
-
 #include "master/control/leader_term.h"
-#include "master/control/placement/stripe_planner.h"
+#include "master/encoding/encoding_throttle.h"
 #include "master/encoding/stripe_budget.h"
 
 namespace rackfs {
@@ -18,28 +16,29 @@ Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id);
 
 // Starts, encodes, distributes, verifies and commits one stripe; see docs/design/parity.md.
 //
-// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it,
-// and it must outlive its call.
+// Thread ownership: belongs to the runtime of `term`. Lifetime: `term` and `throttle` must outlive
+// it, and it must outlive its call.
 class EncodingJob {
  public:
   struct Callbacks {
-    RateQueue::FractionSource get_rate_fraction;
+    // Returns the disks of each parity member.
+    std::function<absl::StatusOr<std::vector<DiskList>>()> place_parity;
     // Called just before the commit; see CommitStripe.holds_replaced_members.
     std::function<bool()> should_hold_replaced_members;
   };
 
-  // `computing_servers`, which must outlive the job, has the encoder or verifier of each running
-  // job.
-  EncodingJob(LeaderTerm& term, StripeSpread spread,
-              absl::btree_multiset<ServerIndex>& computing_servers, Callbacks callbacks)
+  EncodingJob(LeaderTerm& term, EncodingThrottle& throttle, EncodingThrottle::JobId job_id,
+              Callbacks callbacks)
       : term_(term),
         context_(term.GetContext()),
-        spread_(spread),
-        computing_servers_(computing_servers),
+        throttle_(throttle),
+        job_id_(job_id),
+        computing_servers_(throttle.GetComputingServers()),
         callbacks_(std::move(callbacks)) {}
 
-  // Call it once. A failed job removes its stripe, unless the term has ended.
-  Task<absl::Status> EncodeStripe(StripePlan plan);
+  // Call it once. It removes the job from the throttle. A failed job logs its error and removes its
+  // stripe, unless the term has ended.
+  Task<> EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids);
 
  private:
   enum class Phase { kEncoding, kVerification };
@@ -48,7 +47,9 @@ class EncodingJob {
   // Returns the candidate whose server computes the fewest stripes, and counts this job there.
   DiskIndex AssignServer(const DiskList& candidates);
   void ReleaseServer();
-  Task<absl::Status> StartStripe(StripePlan plan);
+  Task<absl::Status> StartStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids);
+  // Reorders `parity_disks_` so that the least busy candidate is the encoder.
+  void ChooseEncoder();
   Task<absl::Status> CompleteStripe();
   // Reads the whole stripe on the server of `disk`, and returns the CRC of each parity member.
   // Fails unless every data member, whether read or decoded, has its committed CRC.
@@ -71,8 +72,8 @@ class EncodingJob {
 
   LeaderTerm& term_;
   LeaderContext& context_;
-  // Of the parity.
-  const StripeSpread spread_;
+  EncodingThrottle& throttle_;
+  const EncodingThrottle::JobId job_id_;
   absl::btree_multiset<ServerIndex>& computing_servers_;
   const Callbacks callbacks_;
   std::optional<ServerIndex> assigned_server_;

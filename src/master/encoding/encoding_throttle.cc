@@ -50,23 +50,31 @@ ClusterCapacity ComputeCapacity(const LeaderContext& context) {
 
 }  // namespace
 
-EncodingThrottle::JobId EncodingThrottle::AddJob() {
-  job_ids_.insert(next_job_id_);
+EncodingThrottle::JobId EncodingThrottle::AddJob(uint64_t parity_bytes) {
+  jobs_[next_job_id_] = parity_bytes;
+  pending_parity_bytes_ += parity_bytes;
   return next_job_id_++;
 }
 
-void EncodingThrottle::RemoveJob(JobId job_id) { job_ids_.erase(job_id); }
+void EncodingThrottle::RemoveJob(JobId job_id) {
+  pending_parity_bytes_ -= jobs_.extract(job_id).mapped();
+}
+
+bool EncodingThrottle::HasSpace(uint64_t byte_count) const {
+  return pending_parity_bytes_ + byte_count <=
+         term_.GetWritableSpace().byte_count / kWritableSpaceDivisor;
+}
 
 bool EncodingThrottle::HasFreeSlot() {
   RefreshLimit();
-  return job_ids_.size() < job_limit_ && GetPolicyFraction() > 0;
+  return jobs_.size() < job_limit_ && GetPolicyFraction() > 0;
 }
 
 double EncodingThrottle::GetRateFraction(JobId job_id) {
   RefreshLimit();
   const bool is_active =
-      job_ids_.size() <= job_limit_ ||
-      std::cmp_less(std::distance(job_ids_.begin(), job_ids_.find(job_id)), job_limit_);
+      jobs_.size() <= job_limit_ ||
+      std::cmp_less(std::distance(jobs_.begin(), jobs_.find(job_id)), job_limit_);
   return is_active ? GetPolicyFraction() : 0;
 }
 

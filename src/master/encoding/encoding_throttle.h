@@ -3,11 +3,15 @@
 #include <cstdint>
 #include <functional>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "master/control/leader_term.h"
 
 namespace rackfs {
+
+// New parity, and the holds of replaced stripes, may each take this part of the writable space.
+inline constexpr uint64_t kWritableSpaceDivisor = 8;
 
 // Decides which encoding jobs may transfer. All yield to repair. Under client load only the oldest
 // continue, but at their full rate, because slow streams would need many more seeks.
@@ -21,8 +25,15 @@ class EncodingThrottle {
   EncodingThrottle(LeaderTerm& term, std::function<bool()> is_rebuild_waiting)
       : term_(term), is_rebuild_waiting_(std::move(is_rebuild_waiting)) {}
 
-  JobId AddJob();
+  // `parity_bytes` is in the unit of WritableSpace, and counts until RemoveJob().
+  JobId AddJob(uint64_t parity_bytes);
   void RemoveJob(JobId job_id);
+
+  // True if `byte_count` and the parity of the running jobs fit into their share of the space.
+  bool HasSpace(uint64_t byte_count) const;
+
+  // Has the encoder or verifier of each running job.
+  absl::btree_multiset<ServerIndex>& GetComputingServers() { return computing_servers_; }
 
   // True if another job could transfer now.
   bool HasFreeSlot();
@@ -37,7 +48,10 @@ class EncodingThrottle {
 
   LeaderTerm& term_;
   const std::function<bool()> is_rebuild_waiting_;
-  absl::btree_set<JobId> job_ids_;
+  // The parity bytes of each job, and their sum.
+  absl::btree_map<JobId, uint64_t> jobs_;
+  uint64_t pending_parity_bytes_ = 0;
+  absl::btree_multiset<ServerIndex> computing_servers_;
   JobId next_job_id_ = 0;
   // The moving average of the share of the cluster's bandwidth that clients use.
   double client_utilization_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "master/encoding/chunk_rebuilder.h"
+#include "master/encoding/cold_encoder.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_encoder.h"
 #include "master/encoding/stripe_reclaimer.h"
@@ -13,28 +14,33 @@ namespace {
 
 constexpr Duration kTermPollInterval = 1s;
 
-Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MasterSettings& settings) {
+Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
+               const MasterSettings& settings) {
   LeaderContext& context = term->GetContext();
   const absl::btree_set<StripeId> pending_ids =
       context.GetState().GetStripes().GetPendingStripeIds();
   ChunkRebuilder rebuilder(*term);
-  StripeEncoder encoder(*term, settings,
-                        std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
+  EncodingThrottle throttle(*term,
+                            std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
+  StripeEncoder encoder(*term, settings, throttle);
+  ColdEncoder cold_encoder(*term, state, settings, throttle);
   TaskGroup tasks(context.runtime);
   tasks.Spawn(rebuilder.RebuildContinuously());
   tasks.Spawn(ReclaimStripes(*term, settings.enable_parity));
   for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
+  tasks.Spawn(cold_encoder.RunPasses());
   co_await encoder.RunPasses();
   co_await tasks.Join();
 }
 
 }  // namespace
 
-Task<> MaintainParity(Runtime& runtime, ClusterController& controller,
+Task<> MaintainParity(Runtime& runtime, ClusterController& controller, const MetadataState& state,
                       const MasterSettings& settings) {
   while (true) {
     co_await runtime.Sleep(kTermPollInterval);
-    if (auto term = controller.GetTerm(); term.ok()) co_await RunTerm(*std::move(term), settings);
+    if (auto term = controller.GetTerm(); term.ok())
+      co_await RunTerm(*std::move(term), state, settings);
   }
 }
 

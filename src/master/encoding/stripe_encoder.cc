@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include <absl/container/btree_map.h>
-#include <spdlog/spdlog.h>
 
-#include "common/metrics.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_reclaimer.h"
@@ -26,17 +24,14 @@ constexpr size_t kStripesPerSlice = 16;
 constexpr int64_t kMergedMembersPerNewMember = 2;
 constexpr int64_t kMergedMembersPerPass = 4;
 
-// New parity, and the holds of replaced stripes, may each take this part of the writable space.
-constexpr uint64_t kWritableSpaceDivisor = 8;
-
 }  // namespace
 
 StripeEncoder::StripeEncoder(LeaderTerm& term, const MasterSettings& settings,
-                             std::function<bool()> is_rebuild_waiting)
+                             EncodingThrottle& throttle)
     : term_(term),
       context_(term.GetContext()),
       settings_(settings),
-      throttle_(term, std::move(is_rebuild_waiting)),
+      throttle_(throttle),
       jobs_(context_.runtime) {}
 
 Task<> StripeEncoder::RunPasses() {
@@ -118,7 +113,9 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
     const auto& shard = get_stripes().GetShards().GetPage(index);
     const bool is_empty = shard.empty();
     for (const auto& [stripe_id, stripe] : shard) {
-      if (stripe.vacancy_unix_ms || 2 * stripe.GetDataChunkIds().size() <= shape_.max_data_count ||
+      if (stripe.IsCold()) continue;
+      if (term_.GetChunkClasses().vacated_stripe_ids.contains(stripe_id) ||
+          stripe.vacancy_unix_ms || 2 * stripe.GetDataChunkIds().size() <= shape_.max_data_count ||
           outages.CountAbsentMembers(stripe_id) > 0) {
         stripe_ids.push_back(stripe_id);
       }
@@ -139,9 +136,16 @@ StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe, bool merges_stri
   // The other members cannot rebuild that many.
   const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
                                   stripe.stripe_id) > stripe.parity_count;
-  const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe);
+  const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe) ||
+                           term_.GetChunkClasses().vacated_stripe_ids.contains(stripe.stripe_id);
   if (!is_required && (!merges_stripes || 2 * data_ids.size() > shape_.max_data_count)) return {};
   return {.members = ListMembers(data_ids), .replaced_count = 1, .is_required = is_required};
+}
+
+bool StripeEncoder::NeedsParity(ChunkId chunk_id) const {
+  const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+  return record != nullptr && record->referenced_bytes > 0 &&
+         !context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
 }
 
 std::vector<StripePlan::Member> StripeEncoder::ListMembers(
@@ -149,7 +153,7 @@ std::vector<StripePlan::Member> StripeEncoder::ListMembers(
   std::vector<StripePlan::Member> members;
   for (const ChunkId chunk_id : chunk_ids) {
     const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
-    if (record.referenced_bytes == 0) continue;
+    if (!NeedsParity(chunk_id)) continue;
     if (!context_.GetState().IsEncodable(chunk_id)) return {};
     const DiskList disks = ListGoodDisks(context_, chunk_id);
     if (!kStandardRedundancy.IsSatisfied(context_.GetCatalog().GetSpread(disks)) ||
@@ -171,16 +175,12 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
     co_await context_.Sleep(kSlotPollInterval);
   if (!co_await context_.EndSlice()) co_return;
   // Files may have been deleted during the wait.
-  std::erase_if(plan.members, [&](const StripePlan::Member& member) {
-    const ChunkRecord* record = context_.GetChunks().FindChunk(member.chunk_id);
-    return record == nullptr || record->referenced_bytes == 0;
-  });
+  std::erase_if(plan.members,
+                [&](const StripePlan::Member& member) { return !NeedsParity(member.chunk_id); });
   if (plan.members.empty()) co_return;
   const uint64_t parity_bytes =
       kStripeParityCount * std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
-  if (pending_parity_bytes_ + parity_bytes >
-      term_.GetWritableSpace().byte_count / kWritableSpaceDivisor)
-    co_return;
+  if (!throttle_.HasSpace(parity_bytes)) co_return;
   for (const StripePlan::Member& member : plan.members) {
     const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id);
     if (stripe == nullptr) {
@@ -189,27 +189,30 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
       ++merge_debt_;
     }
   }
-  pending_parity_bytes_ += parity_bytes;
-  jobs_.Spawn(RunJob(std::move(plan), throttle_.AddJob(), parity_bytes));
+  jobs_.Spawn(RunJob(std::move(plan), throttle_.AddJob(parity_bytes)));
 }
 
-Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id,
-                             uint64_t parity_bytes) {
-  static auto& commits =
-      GetCounter("rackfs_master_encoded_stripes_total", "Stripes that were verified and committed");
-  static auto& failures =
-      GetCounter("rackfs_master_failed_stripes_total", "Attempts to encode a stripe that failed");
+Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
+  proto::StripeCode code;
+  code.set_data_position_count(kMaxStripeDataCount);
+  std::vector<ChunkId> chunk_ids;
+  for (const StripePlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
   EncodingJob job(
-      term_, shape_.spread, computing_servers_,
-      {.get_rate_fraction = [&] { return throttle_.GetRateFraction(job_id); },
+      term_, throttle_, job_id,
+      {.place_parity = [&] { return PlaceParity(plan); },
        .should_hold_replaced_members = [&] { return ShouldHoldReplacedMembers(plan); }});
-  const absl::Status status = co_await job.EncodeStripe(plan);
-  throttle_.RemoveJob(job_id);
-  pending_parity_bytes_ -= parity_bytes;
-  (status.ok() ? commits : failures).Increment();
-  if (status.ok()) co_return;
-  spdlog::log(absl::IsDataLoss(status) ? spdlog::level::warn : spdlog::level::info,
-              "encoding failed: {}", status.ToString());
+  co_await job.EncodeStripe(std::move(code), std::move(chunk_ids));
+}
+
+absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePlan& plan) {
+  std::vector<ServerSet> member_servers;
+  for (const StripePlan::Member& member : plan.members) member_servers.push_back(member.servers);
+  std::vector<DiskList> parity_disks(kStripeParityCount);
+  for (DiskList& disks : parity_disks) {
+    ASSIGN_OR_RETURN(disks, term_.PlaceParity(StripeOccupancy(member_servers), shape_.spread));
+    member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
+  }
+  return parity_disks;
 }
 
 bool StripeEncoder::ShouldHoldReplacedMembers(const StripePlan& plan) const {

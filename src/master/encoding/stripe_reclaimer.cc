@@ -61,6 +61,11 @@ class StripeReclaimer {
       const Stripe& stripe = *GetStripes().FindStripe(cursor.second);
       const bool is_urgent = is_nearly_full || GetVacancyAge(context_, stripe) >= kRemovalAge;
       if (!is_urgent && is_encoding_enabled_ && has_enough_servers) break;
+      // Files depend on it, so it can only be replaced.
+      if (stripe.IsCold()) {
+        co_await EndStripe();
+        continue;
+      }
       // Servers may return, so a cluster that has lost too many keeps most of its parity.
       const bool is_wasteful = is_encoding_enabled_ ? 2 * CountVacantMembers(context_, stripe) >=
                                                           stripe.GetDataChunkIds().size()
@@ -78,7 +83,7 @@ class StripeReclaimer {
       if (entry == outages_.GetMembers().end()) break;
       cursor = entry->first;
       const Stripe* stripe = GetStripes().FindStripe(entry->second.stripe_id);
-      if (stripe != nullptr &&
+      if (stripe != nullptr && !stripe->IsCold() &&
           outages_.CountLostMembers(stripe->stripe_id) > stripe->parity_count &&
           std::ranges::count_if(stripe->chunk_ids, [&](ChunkId chunk_id) {
             return IsDeletedEverywhere(context_, chunk_id);

@@ -129,6 +129,9 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
       co_await commit_verifier_.VerifyCommits(caller, {&mutation, 1}, permit, context.deadline));
   CO_RETURN_IF_ERROR(metadata::CheckLoggable(mutation));
   CO_RETURN_IF_ERROR(CheckFeatureLevel(mutation, log_.GetClusterState().GetFeatureLevel()));
+  if (mutation.set_storage_class().rule().storage_class() == proto::STORAGE_CLASS_COLD) {
+    CO_RETURN_IF_ERROR(controller_.CheckColdCodeFits());
+  }
   CO_ASSIGN_OR_RETURN(auto reservation,
                       co_await mutation_gate_.AdmitCommand(command, 1, context.deadline));
   const bool changes_readability = delegations_.ChangesReadability(caller, mutation);

@@ -150,7 +150,7 @@ void StripeSpreadTracker::MeasureStripe(StripeId stripe_id) {
     --weak_stripe_counts_[static_cast<size_t>(entry.mapped())];
   }
   const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
-  if (stripe == nullptr || stripe->IsPending()) return;
+  if (stripe == nullptr || stripe->IsPending() || stripe->IsCold()) return;
   const DiskCatalog& catalog = context_.GetCatalog();
   std::vector<ServerSet> members;
   for (const ChunkId chunk_id : stripe->chunk_ids) {

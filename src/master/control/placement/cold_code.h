@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "master/control/placement/cold_layout.h"
+
+namespace rackfs {
+
+// The code of new cold stripes.
+struct ColdCode {
+  bool operator==(const ColdCode&) const = default;
+
+  std::string Describe() const;
+  proto::StripeCode Encode() const;
+  ColdLayout CreateLayout(const DiskCatalog& catalog) const {
+    return {catalog, max_members_per_rack, max_members_per_zone};
+  }
+
+  size_t data_count = 0;
+  size_t parity_count = 0;
+  size_t max_members_per_rack = 0;
+  // Zero without zones.
+  size_t max_members_per_zone = 0;
+};
+
+// Returns the most compact code that survives a rack or zone and kColdSpareCount more servers, and
+// whose stripes still fit on distinct servers after the loss of any rack. Otherwise returns
+// FailedPrecondition, with a message that tells the operator what is missing. Dead disks count
+// until they expire, so that an outage does not weaken the stripes that are created during it.
+absl::StatusOr<ColdCode> ChooseColdCode(const DiskCatalog& catalog);
+
+// Adds `parity_count` members on writable disks to `layout`, and returns those disks. It prefers
+// idle and empty ones. `get_random_below` returns a random number below its argument.
+absl::StatusOr<DiskList> PlaceColdParity(const DiskCatalog& catalog, ColdLayout layout,
+                                         size_t parity_count,
+                                         absl::FunctionRef<uint64_t(uint64_t)> get_random_below);
+
+// Returns a writable disk that `layout` allows and `is_accepted` accepts, chosen as for parity.
+std::optional<DiskIndex> ChooseColdDisk(const DiskCatalog& catalog, const ColdLayout& layout,
+                                        absl::FunctionRef<bool(DiskIndex)> is_accepted,
+                                        absl::FunctionRef<uint64_t(uint64_t)> get_random_below);
+
+}  // namespace rackfs

@@ -1,0 +1,144 @@
+#include "master/control/placement/cold_planner.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace rackfs {
+namespace {
+
+// Parity is as long as the longest member.
+constexpr double kMaxLengthRatio = 1.19;
+// The most space that a narrow stripe may take for each byte. Three copies with parity take 3.1.
+constexpr double kMaxSpaceRatio = 2.5;
+constexpr size_t kMaxLayoutAttemptCount = 8;
+
+bool AreLengthsSimilar(uint64_t min_length, uint64_t max_length) {
+  return static_cast<double>(max_length) <= kMaxLengthRatio * static_cast<double>(min_length);
+}
+
+}  // namespace
+
+void ColdPlanner::AddToGroup(const ColdPlan::Member& member, Group& group) {
+  group.plan.members.push_back(member);
+  group.min_length = std::min(group.min_length, member.length);
+  group.max_length = std::max(group.max_length, member.length);
+}
+
+void ColdPlanner::AddSparseStripe(ColdPlan plan, bool is_required) {
+  Group group = {.plan = {.replaced_stripe_id = plan.replaced_stripe_id},
+                 .layout = code_.CreateLayout(catalog_),
+                 .is_required = is_required};
+  for (const ColdPlan::Member& member : plan.members) {
+    if (group.plan.members.size() == code_.data_count || !group.layout->AddMember(member.disks)) {
+      // The stripe is from another topology.
+      if (is_required) unfit_stripe_ids_.push_back(plan.replaced_stripe_id);
+      return;
+    }
+    AddToGroup(member, group);
+  }
+  // A stripe that was narrowed for unequal members takes only the likes of its longest.
+  if (!AreLengthsSimilar(group.min_length, group.max_length)) group.min_length = group.max_length;
+  // The fullest come first, because they need the fewest chunks.
+  const auto position = std::ranges::find_if(groups_, [&](const Group& other) {
+    return !other.layout || other.plan.members.size() < group.plan.members.size();
+  });
+  groups_.insert(position, std::move(group));
+}
+
+std::optional<ColdPlan> ColdPlanner::AddChunk(const ColdPlan::Member& member) {
+  size_t attempt_count = 0;
+  auto group = groups_.begin();
+  for (; group != groups_.end(); ++group) {
+    if (group->plan.members.size() < code_.data_count &&
+        AreLengthsSimilar(std::min(group->min_length, member.length),
+                          std::max(group->max_length, member.length)) &&
+        (!group->layout ||
+         (++attempt_count <= kMaxLayoutAttemptCount && group->layout->AddMember(member.disks)))) {
+      break;
+    }
+  }
+  if (group == groups_.end()) group = groups_.emplace(group);
+  AddToGroup(member, *group);
+  group->is_required = true;
+  if (group->plan.members.size() < code_.data_count) return std::nullopt;
+  ColdPlan plan = std::move(group->plan);
+  groups_.erase(group);
+  return plan;
+}
+
+ColdPlanner::Remainder ColdPlanner::TakeRemainder() {
+  Remainder remainder = {.regrouped_stripe_ids = std::exchange(unfit_stripe_ids_, {})};
+  std::vector<Group> sparse_groups;
+  std::vector<ColdPlan::Member> leftovers;
+  for (Group& group : std::exchange(groups_, {})) {
+    if (!group.layout) {
+      leftovers.insert(leftovers.end(), group.plan.members.begin(), group.plan.members.end());
+    } else if (group.is_required) {
+      sparse_groups.push_back(std::move(group));
+    }
+  }
+  PlanSparseStripes(std::move(sparse_groups), remainder);
+  PlanLeftovers(std::move(leftovers), remainder);
+  return remainder;
+}
+
+bool ColdPlanner::SavesSpace(std::span<const ColdPlan::Member> members) const {
+  uint64_t data_bytes = 0;
+  uint64_t parity_length = 0;
+  for (const ColdPlan::Member& member : members) {
+    data_bytes += member.length;
+    parity_length = std::max(parity_length, member.length);
+  }
+  return static_cast<double>(data_bytes + code_.parity_count * parity_length) <=
+         kMaxSpaceRatio * static_cast<double>(data_bytes);
+}
+
+// The single copies of two stripes almost never fit into one, so the emptier one is regrouped.
+void ColdPlanner::PlanSparseStripes(std::vector<Group> groups, Remainder& remainder) const {
+  std::ranges::sort(groups, {}, [](const Group& group) {
+    return std::pair(group.plan.members.size(), group.plan.replaced_stripe_id);
+  });
+  // The positions of each group that regrouped members will take.
+  std::vector<size_t> reserved_counts(groups.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    Group& group = groups[index];
+    if (reserved_counts[index] > 0) continue;
+    std::vector<size_t> new_counts = reserved_counts;
+    size_t unplaced_count = group.plan.members.size();
+    for (size_t other = groups.size() - 1; other > index && unplaced_count > 0; --other) {
+      if (!AreLengthsSimilar(std::min(group.min_length, groups[other].min_length),
+                             std::max(group.max_length, groups[other].max_length))) {
+        continue;
+      }
+      const size_t count = std::min(
+          unplaced_count, code_.data_count - groups[other].plan.members.size() - new_counts[other]);
+      new_counts[other] += count;
+      unplaced_count -= count;
+    }
+    if (unplaced_count == 0) reserved_counts = std::move(new_counts);
+    if (unplaced_count == 0 || !SavesSpace(group.plan.members)) {
+      remainder.regrouped_stripe_ids.push_back(group.plan.replaced_stripe_id);
+    } else {
+      remainder.plans.push_back(std::move(group.plan));
+    }
+  }
+}
+
+void ColdPlanner::PlanLeftovers(std::vector<ColdPlan::Member> members, Remainder& remainder) const {
+  std::ranges::sort(members, std::greater(), [](const ColdPlan::Member& member) {
+    return std::pair(member.length, ~member.chunk_id);
+  });
+  for (std::span<const ColdPlan::Member> rest = members; !rest.empty();) {
+    const auto longest = rest.first(std::min(rest.size(), code_.data_count));
+    if (SavesSpace(longest)) {
+      remainder.plans.push_back({.members = {longest.begin(), longest.end()}});
+      rest = rest.subspan(longest.size());
+    } else {
+      remainder.chunk_ids.push_back(rest.front().chunk_id);
+      rest = rest.subspan(1);
+    }
+  }
+}
+
+}  // namespace rackfs

@@ -1,0 +1,92 @@
+#include "master/control/placement/cold_planner.h"
+
+#include <gmock/gmock.h>
+
+namespace rackfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Each disk is a rack.
+class ColdPlannerTest : public testing::Test {
+ protected:
+  ColdPlannerTest() {
+    for (DiskIndex disk = 0; disk < 30; ++disk)
+      catalog_.PutDisk(disk, {.rack = disk, .server = disk});
+  }
+
+  // Returns the plans that have become full.
+  std::vector<ColdPlan> AddChunks(size_t count, uint64_t length,
+                                  const DiskList& disks = {0, 1, 2}) {
+    std::vector<ColdPlan> plans;
+    for (; count > 0; --count) {
+      if (auto plan = planner_.AddChunk({++last_chunk_id_, length, disks})) plans.push_back(*plan);
+    }
+    return plans;
+  }
+
+  // Its single copies are on the first disks.
+  void AddSparseStripe(StripeId stripe_id, DiskIndex member_count, bool is_required = true) {
+    ColdPlan plan = {.replaced_stripe_id = stripe_id};
+    for (DiskIndex disk = 0; disk < member_count; ++disk) {
+      plan.members.push_back({++last_chunk_id_, 100, {disk}});
+    }
+    planner_.AddSparseStripe(plan, is_required);
+  }
+
+  DiskCatalog catalog_;
+  ColdPlanner planner_{catalog_, {12, 6, 1, 0}};
+  ChunkId last_chunk_id_ = 0;
+};
+
+TEST_F(ColdPlannerTest, KeepsTheOrderOfSimilarChunksWhereverTheyAre) {
+  EXPECT_THAT(AddChunks(6, 100), IsEmpty());
+  EXPECT_THAT(AddChunks(1, 120), IsEmpty());
+  const std::vector<ColdPlan> plans = AddChunks(6, 90);
+  ASSERT_THAT(plans, SizeIs(1));
+  EXPECT_EQ(plans[0].members[5].chunk_id, 6U);
+  EXPECT_EQ(plans[0].members[6].chunk_id, 8U);
+  EXPECT_THAT(planner_.TakeRemainder().chunk_ids, ElementsAre(7));
+}
+
+TEST_F(ColdPlannerTest, LeftoversShareANarrowStripeOnlyIfThatSavesSpace) {
+  AddChunks(1, 1000);
+  AddChunks(3, 100);
+  AddChunks(2, 70);
+  const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
+  EXPECT_THAT(remainder.chunk_ids, ElementsAre(1));
+  ASSERT_THAT(remainder.plans, SizeIs(1));
+  EXPECT_THAT(remainder.plans[0].members, SizeIs(5));
+}
+
+TEST_F(ColdPlannerTest, ReplacementTakesOnlyChunksThatKeepItsSpread) {
+  AddSparseStripe(7, 10);
+  EXPECT_THAT(AddChunks(1, 100, {0, 1, 2}), IsEmpty());
+  const std::vector<ColdPlan> plans = AddChunks(2, 100, {0, 20, 21});
+  ASSERT_THAT(plans, SizeIs(1));
+  EXPECT_EQ(plans[0].replaced_stripe_id, 7U);
+  EXPECT_THAT(planner_.TakeRemainder().chunk_ids, ElementsAre(11));
+}
+
+TEST_F(ColdPlannerTest, RegroupsTheEmptiestStripeIntoTheOthers) {
+  AddSparseStripe(1, 8);
+  AddSparseStripe(2, 7);
+  AddSparseStripe(3, 8);
+  AddSparseStripe(4, 5, /*is_required=*/false);
+  const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
+  EXPECT_THAT(remainder.regrouped_stripe_ids, ElementsAre(2));
+  EXPECT_THAT(remainder.plans, IsEmpty());
+}
+
+TEST_F(ColdPlannerTest, LoneSparseStripeIsNarrowedUnlessCopiesAreCheaper) {
+  AddSparseStripe(1, 4);
+  EXPECT_THAT(planner_.TakeRemainder().plans, SizeIs(1));
+  AddSparseStripe(2, 3);
+  AddSparseStripe(3, 20);
+  EXPECT_THAT(planner_.TakeRemainder().regrouped_stripe_ids, ElementsAre(3, 2));
+}
+
+}  // namespace
+}  // namespace rackfs

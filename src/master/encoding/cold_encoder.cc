@@ -1,0 +1,237 @@
+#include "master/encoding/cold_encoder.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "master/encoding/encoding_job.h"
+#include "master/encoding/stripe_placement.h"
+#include "metadata/queries/storage_scan.h"
+
+namespace rackfs {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// Longer than that of the standard class, whose chunks have no parity while they wait.
+constexpr Duration kSlotPollInterval = 200ms;
+// While a conversion is under way.
+constexpr Duration kBusySurveyInterval = 1s;
+// A narrow stripe waits until its team has changed none of its files for this many intervals.
+constexpr int kQuietIntervalCount = 12;
+// For this long after `wait-healthy --encoded` has asked, nothing waits for further chunks.
+constexpr Duration kRequestLifetime = 10s;
+
+bool HasPendingWork(const proto::ColdStatus& status) {
+  return status.bytes_to_encode() + status.bytes_to_reduce() + status.bytes_to_restore() +
+             status.stripes_to_replace() >
+         0;
+}
+
+}  // namespace
+
+Task<> ColdEncoder::RunPasses() {
+  jobs_.Spawn(RunSurveys());
+  while (co_await context_.Sleep(kPollInterval)) {
+    if (!survey_) continue;
+    ClassSurvey survey = *std::exchange(survey_, std::nullopt);
+    if (const std::optional<ColdCode> code = RefreshCode())
+      co_await RunPass(std::move(survey), *code);
+  }
+  co_await jobs_.Join();
+}
+
+Task<> ColdEncoder::RunSurveys() {
+  uint64_t rule_version = 0;
+  TimePoint start_time = TimePoint::min();
+  TimePoint due_time = TimePoint::min();
+  while (co_await context_.Sleep(kPollInterval)) {
+    const uint64_t latest_version = state_.GetStorageRuleVersion();
+    if (latest_version == 0 || (latest_version == rule_version && context_.GetTime() < due_time &&
+                                classes_.request_time <= start_time)) {
+      continue;
+    }
+    const std::optional<ColdCode> code = RefreshCode();
+    if (!context_.AllowsChanges()) continue;
+    rule_version = latest_version;
+    start_time = context_.GetTime();
+    ClassSurveyor surveyor(term_, state_, settings_);
+    ClassSurvey survey = co_await surveyor.RunSurvey(code);
+    if (survey.has_chunks_to_encode || !survey.sparse_stripes.empty()) survey_ = std::move(survey);
+    const Duration interval = HasPendingWork(classes_.status)
+                                  ? std::min(kBusySurveyInterval, settings_.parity_interval)
+                                  : settings_.parity_interval;
+    due_time = context_.GetTime() + std::max(interval, context_.GetTime() - start_time);
+  }
+}
+
+std::optional<ColdCode> ColdEncoder::RefreshCode() {
+  absl::StatusOr<ColdCode> code = ChooseColdCode(context_.GetCatalog());
+  if (!context_.AllowsChanges()) {
+    code = absl::FailedPreconditionError("the masters are frozen or unconfirmed");
+  }
+  classes_.status.set_code(code.ok() ? code->Describe() : "");
+  classes_.status.set_inactive_reason(std::string(code.status().message()));
+  return code.ok() ? std::optional(*code) : std::nullopt;
+}
+
+Task<> ColdEncoder::RunPass(ClassSurvey survey, ColdCode code) {
+  Teams teams;
+  ScanPacer pacer(context_);
+  for (const auto& [team_id, stripes] : survey.sparse_stripes) {
+    ColdPlanner& planner =
+        teams.try_emplace(team_id, TeamPlans{{context_.GetCatalog(), code}}).first->second.planner;
+    for (const SparseStripe& stripe : stripes) {
+      if (!co_await pacer.EndStep()) co_return;
+      if (std::optional<ColdPlan> plan = ListOccupants(stripe.stripe_id)) {
+        planner.AddSparseStripe(*std::move(plan), stripe.has_vacancy);
+      }
+    }
+  }
+  co_await PlanChunks(teams, code);
+  co_await PlanRemainders(teams, code);
+  planned_chunk_ids_.clear();
+}
+
+std::optional<ColdPlan> ColdEncoder::ListOccupants(StripeId stripe_id) const {
+  const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
+  if (stripe == nullptr) return std::nullopt;
+  ColdPlan plan = {.replaced_stripe_id = stripe_id};
+  for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
+    if (!OccupiesColdStripe(term_, chunk_id)) continue;
+    const DiskList disks = ListGoodDisks(context_, chunk_id);
+    if (disks.empty() || running_chunk_ids_.contains(chunk_id) ||
+        !context_.GetState().IsEncodable(chunk_id) ||
+        classes_.GetTargetClass(chunk_id) == TargetClass::kStandard) {
+      return std::nullopt;
+    }
+    plan.members.push_back({chunk_id, context_.GetChunks().FindChunk(chunk_id)->length, disks});
+  }
+  return plan.members.empty() ? std::nullopt : std::optional(std::move(plan));
+}
+
+Task<> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
+  const int64_t quiet_ms = ToMilliseconds(kQuietIntervalCount * settings_.parity_interval);
+  ScanPacer pacer(context_);
+  std::vector<ColdPlan> plans;
+  const auto plan_chunk = [&](ChunkId chunk_id, const metadata::StorageScanner::FileUse& use) {
+    if (!use.is_due || !IsColdCandidate(term_, chunk_id) || planned_chunk_ids_.contains(chunk_id) ||
+        running_chunk_ids_.contains(chunk_id)) {
+      return;
+    }
+    TeamPlans& team = teams
+                          .try_emplace(context_.GetChunks().GetOwner(chunk_id),
+                                       TeamPlans{{context_.GetCatalog(), code}})
+                          .first->second;
+    const bool is_recent =
+        use.age_ms < quiet_ms && classes_.request_time < context_.GetTime() - kRequestLifetime;
+    team.is_growing |= is_recent;
+    const DiskList disks = ListGoodDisks(context_, chunk_id);
+    if (!context_.GetState().IsEncodable(chunk_id) || disks.size() < kReplicaCount) {
+      team.is_blocked |= !is_recent && !disks.empty();
+      return;
+    }
+    planned_chunk_ids_.insert(chunk_id);
+    const uint64_t length = context_.GetChunks().FindChunk(chunk_id)->length;
+    if (auto plan = team.planner.AddChunk({chunk_id, length, disks}))
+      plans.push_back(*std::move(plan));
+  };
+  for (metadata::StorageScanner scanner; !scanner.IsFinished() && co_await pacer.EndStep();) {
+    scanner.ScanStep(state_.GetTables(), context_.liveness.GetClusterTimeMs(), plan_chunk);
+    for (ColdPlan& plan : std::exchange(plans, {})) co_await StartJob(std::move(plan), code);
+  }
+}
+
+Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code) {
+  absl::btree_set<ChunkId> remainder_chunk_ids;
+  ScanPacer pacer(context_);
+  for (auto& [team_id, team] : teams) {
+    if (!co_await pacer.EndStep()) co_return;
+    if (team.is_blocked) continue;
+    ColdPlanner::Remainder remainder = team.planner.TakeRemainder();
+    remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
+    RegroupStripes(remainder.regrouped_stripe_ids);
+    for (ColdPlan& plan : remainder.plans) {
+      if (plan.replaced_stripe_id == 0 && team.is_growing) continue;
+      co_await StartJob(std::move(plan), code);
+    }
+  }
+  classes_.remainder_chunk_ids = std::move(remainder_chunk_ids);
+}
+
+void ColdEncoder::RegroupStripes(std::span<const StripeId> stripe_ids) {
+  const ClusterState& state = context_.GetState();
+  absl::btree_set<ChunkId> chunk_ids = classes_.GetRegroupedChunks();
+  uint64_t byte_count = 0;
+  for (const ChunkId chunk_id : chunk_ids) {
+    if (const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id))
+      byte_count += record->length;
+  }
+  for (const StripeId stripe_id : stripe_ids) {
+    const std::optional<ColdPlan> plan = ListOccupants(stripe_id);
+    if (!plan) continue;
+    for (const ColdPlan::Member& member : plan->members) byte_count += member.length;
+    if (!throttle_.HasSpace(byte_count)) break;
+    for (const ColdPlan::Member& member : plan->members) chunk_ids.insert(member.chunk_id);
+  }
+  if (chunk_ids != classes_.GetRegroupedChunks()) classes_.SetRegroupedChunks(std::move(chunk_ids));
+}
+
+Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
+  while (context_.IsActive() && !throttle_.HasFreeSlot())
+    co_await context_.Sleep(kSlotPollInterval);
+  if (!co_await context_.EndSlice()) co_return;
+  for (const ColdPlan::Member& member : plan.members) planned_chunk_ids_.erase(member.chunk_id);
+  // Files may have been deleted or moved during the wait. The next pass plans the others again.
+  const StripeTable& stripes = context_.GetState().GetStripes();
+  for (const ColdPlan::Member& member : plan.members) {
+    const Stripe* stripe = stripes.FindCommittedStripe(member.chunk_id, proto::STORAGE_CLASS_COLD);
+    if (stripe != nullptr ? stripe->stripe_id != plan.replaced_stripe_id ||
+                                !OccupiesColdStripe(term_, member.chunk_id)
+                          : !IsColdCandidate(term_, member.chunk_id)) {
+      co_return;
+    }
+  }
+  // The unit of the writable space is a byte with three copies.
+  const uint64_t parity_bytes =
+      code.parity_count * std::ranges::max(plan.members, {}, &ColdPlan::Member::length).length /
+      kReplicaCount;
+  const uint64_t held_bytes = term_.GetParityCensus().GetTotals().held_bytes / kReplicaCount;
+  if (!throttle_.HasSpace(parity_bytes + (plan.replaced_stripe_id != 0 ? held_bytes : 0)))
+    co_return;
+  for (const ColdPlan::Member& member : plan.members) running_chunk_ids_.insert(member.chunk_id);
+  jobs_.Spawn(RunJob(std::move(plan), code, throttle_.AddJob(parity_bytes)));
+}
+
+Task<> ColdEncoder::RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id) {
+  std::vector<ChunkId> chunk_ids;
+  for (const ColdPlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
+  EncodingJob job(term_, throttle_, job_id,
+                  {.place_parity = [&] { return PlaceParity(plan, code); },
+                   .should_hold_replaced_members = [] { return true; }});
+  co_await job.EncodeStripe(code.Encode(), chunk_ids);
+  for (const ChunkId chunk_id : chunk_ids) running_chunk_ids_.erase(chunk_id);
+}
+
+absl::StatusOr<std::vector<DiskList>> ColdEncoder::PlaceParity(const ColdPlan& plan,
+                                                               const ColdCode& code) {
+  DiskCatalog& catalog = context_.GetCatalog();
+  ColdLayout layout = code.CreateLayout(catalog);
+  for (const ColdPlan::Member& member : plan.members) {
+    // A replica of a new chunk is moved after the commit.
+    if (!layout.AddMember(ListGoodDisks(context_, member.chunk_id)) &&
+        plan.replaced_stripe_id != 0) {
+      return absl::AbortedError(absl::StrFormat(
+          "a replica has changed since the planning: chunk_id=%016x", member.chunk_id));
+    }
+  }
+  ASSIGN_OR_RETURN(const DiskList disks,
+                   PlaceColdParity(catalog, std::move(layout), code.parity_count,
+                                   std::bind_front(&Runtime::GetRandomBelow, &context_.runtime)));
+  std::vector<DiskList> parity_disks;
+  for (const DiskIndex disk : disks) {
+    catalog.AddLoad(disk);
+    parity_disks.push_back({disk});
+  }
+  return parity_disks;
+}
+
+}  // namespace rackfs
