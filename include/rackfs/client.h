@@ -61,6 +61,12 @@ class Client {
   // Copies a file or directory tree as of one instant, without copying data.
   Future<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination,
                                                   SnapshotOptions options = {});
+  // Sets the rule of a directory, or with nullopt removes it. The conversion runs in the
+  // background. Returns FailedPrecondition if the cluster is too small for the cold class.
+  Future<absl::Status> SetStorageClass(std::string path, std::optional<StorageRule> rule);
+  // Returns the rule that applies to a file or directory.
+  Future<absl::StatusOr<StorageInfo>> GetStorageClass(std::string path,
+                                                      StorageInfoOptions options = {});
   // Builds a file from at most 10,000 ranges without copying data, and discards the staging files
   // `discarded_file_ids` in the same step. Returns DataLoss if a source has a lost range. If it
   // needs several steps (docs/limits.md), a range that changes between them gives

@@ -57,6 +57,32 @@ struct FileRange {
   uint64_t length = kToEndOfFile;
 };
 
+// See docs/storage-classes.md.
+enum class StorageClass : uint8_t { kStandard, kCold };
+
+// Applies to the files below a directory, except below a directory with a rule of its own.
+struct StorageRule {
+  StorageClass storage_class = StorageClass::kStandard;
+  // Only for kCold. A file is converted once its change time is this old.
+  std::chrono::seconds min_age{};
+};
+
+struct StorageInfoOptions {
+  // Takes time in proportion to the number of files and extents, and is not atomic.
+  bool include_usage = false;
+};
+
+struct StorageInfo {
+  StorageRule rule;
+  // The directory that has the rule, or empty if none has one.
+  std::string rule_path;
+  // With `include_usage`: the bytes, without holes, that have three copies and that have one.
+  uint64_t standard_bytes = 0;
+  uint64_t cold_bytes = 0;
+  // Their copies and their share of the parity. Bytes that files share count for each file.
+  uint64_t disk_bytes = 0;
+};
+
 struct FileInfo {
   // The last path component, or the key of a staging file.
   std::string name;
@@ -82,6 +108,8 @@ struct FileInfo {
   // When a directory above the file was last renamed, restored or created as a snapshot. Zero if
   // none was at feature level 3. Without a change time, also when the file replaced a newer one.
   int64_t ancestor_move_time_unix_ns = 0;
+  // How the first chunk of a file is stored. Only GetFileInfo() and listings report kCold.
+  StorageClass storage_class = StorageClass::kStandard;
 };
 
 // The fields of FileInfo that identify the content.
@@ -453,6 +481,8 @@ struct TeamInfo {
   std::vector<uint64_t> read_only_key_ids;
   // One for each of `key_ids`.
   std::vector<KeyInfo> keys;
+  // The chunks with one copy that the team has written, including those of its trash.
+  uint64_t cold_bytes = 0;
 };
 
 }  // namespace rackfs

@@ -36,6 +36,7 @@ void AddCommands(Command& root) {
   AddContentCommands(root);
   AddListingCommands(root);
   AddNamespaceCommands(root);
+  AddStorageClassCommand(root);
   AddTrashCommands(root);
   AddUploadCommands(root);
   AddInspectionCommands(root);

@@ -145,6 +145,17 @@ std::string FormatParityPromise(const proto::ClusterStatus::Parity& parity) {
   return absl::StrJoin(parts, "; ");
 }
 
+std::string FormatColdCoverage(const proto::ColdStatus& cold) {
+  if (!cold.has_scan_age_ms()) return "still being scanned";
+  return absl::StrFormat(
+      "%s with one copy in %s, %s overhead%s; %s", FormatSize(cold.cold_bytes()),
+      FormatCount(cold.stripes(), "stripe"), FormatSize(cold.overhead_bytes()),
+      cold.remainder_bytes() == 0
+          ? ""
+          : ", " + FormatSize(cold.remainder_bytes()) + " too little to encode",
+      cold.code().empty() ? "not encoding: " + cold.inactive_reason() : cold.code());
+}
+
 std::string FormatScrub(const proto::ClusterStatus::Scrub& scrub) {
   return absl::StrFormat("all data verified within %s (period %s), %s found",
                          FormatSeconds(scrub.oldest_unverified_age_seconds()),
@@ -268,6 +279,10 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "rack failure.",
         FormatCount(chunks.under_replicated(), "chunk"));
   }
+  if (status.cold().cold_bytes() > 0) {
+    return "Data is safe: standard chunks are in three racks and survive any 2 rack failures. Cold "
+           "chunks survive a rack and 2 more servers.";
+  }
   return "Data is safe: every chunk is in three racks. It survives any 2 rack failures.";
 }
 
@@ -347,6 +362,11 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
     if (const std::string text = FormatParityPromise(status.parity()); !text.empty())
       add_line("", text);
   }
+  if (status.has_cold()) {
+    add_line("Cold", FormatColdCoverage(status.cold()));
+    if (const std::string text = FormatColdProgress(status.cold()); !text.empty())
+      add_line("", text);
+  }
   if (status.has_is_spread_over_zones()) {
     add_line("Zones", status.is_spread_over_zones()
                           ? "every chunk is in as many zones as are writable, up to three"
@@ -369,6 +389,21 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
     add_line(index == 0 ? "Busiest teams" : "", FormatTeamLoad(status.busiest_teams(index)));
   }
   return lines;
+}
+
+std::string FormatColdProgress(const proto::ColdStatus& cold) {
+  std::vector<std::string> parts;
+  const auto add_part = [&](uint64_t byte_count, const char* action, const std::string& reason) {
+    if (byte_count == 0) return;
+    parts.push_back(absl::StrCat(FormatSize(byte_count), " to ", action,
+                                 reason.empty() ? "" : " (" + reason + ")"));
+  };
+  add_part(cold.bytes_to_encode(), "encode", cold.inactive_reason());
+  add_part(cold.bytes_to_reduce(), "reduce to one copy", cold.reduction_wait_reason());
+  add_part(cold.bytes_to_restore(), "restore to three copies", "");
+  if (cold.stripes_to_replace() > 0)
+    parts.push_back(FormatCount(cold.stripes_to_replace(), "stripe") + " to replace");
+  return absl::StrJoin(parts, ", ");
 }
 
 std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {

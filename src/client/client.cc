@@ -97,6 +97,15 @@ Future<absl::StatusOr<FileInfo>> Client::CreateSnapshot(std::string source, std:
       loop_->GetCore().CreateSnapshot(std::move(source), std::move(destination), options));
 }
 
+Future<absl::Status> Client::SetStorageClass(std::string path, std::optional<StorageRule> rule) {
+  return loop_->StartOperation(loop_->GetCore().SetStorageClass(std::move(path), rule));
+}
+
+Future<absl::StatusOr<StorageInfo>> Client::GetStorageClass(std::string path,
+                                                            StorageInfoOptions options) {
+  return loop_->StartOperation(loop_->GetCore().GetStorageClass(std::move(path), options));
+}
+
 Future<absl::StatusOr<FileInfo>> Client::Concatenate(std::vector<ConcatenationSource> sources,
                                                      PublishOptions target,
                                                      std::vector<uint64_t> discarded_file_ids) {

@@ -97,6 +97,9 @@ class ClientCore {
                                           TruncateOptions options = {});
   Task<absl::StatusOr<FileInfo>> CreateSnapshot(std::string source, std::string destination,
                                                 SnapshotOptions options = {});
+  Task<absl::Status> SetStorageClass(std::string path, std::optional<StorageRule> rule);
+  Task<absl::StatusOr<StorageInfo>> GetStorageClass(std::string path,
+                                                    StorageInfoOptions options = {});
   Task<absl::StatusOr<FileInfo>> Concatenate(std::vector<ConcatenationSource> sources,
                                              PublishOptions target,
                                              std::vector<uint64_t> discarded_file_ids = {},

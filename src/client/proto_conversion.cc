@@ -53,6 +53,7 @@ FileInfo DecodeFileInfo(const proto::FileInfo& file) {
                 .extent_count = file.extent_count()};
   info.change_time_unix_ns = file.change_time_unix_ns();
   info.is_deleted = file.is_deleted();
+  if (file.is_cold()) info.storage_class = StorageClass::kCold;
   info.ancestor_move_time_unix_ns = file.ancestor_move_time_unix_ns();
   for (const proto::Attribute& attribute : file.attributes()) {
     info.attributes.emplace(attribute.key(), attribute.value());
@@ -86,7 +87,8 @@ TeamInfo DecodeTeamInfo(const proto::TeamInfo& team) {
                 .trash_bytes = team.trash_bytes(),
                 .trash_files = team.trash_files(),
                 .unreferenced_bytes = team.unreferenced_bytes(),
-                .key_ids = {team.key_ids().begin(), team.key_ids().end()}};
+                .key_ids = {team.key_ids().begin(), team.key_ids().end()},
+                .cold_bytes = team.cold_bytes()};
   for (const uint64_t key_id : team.key_ids()) {
     if (IsReadOnlyKey(key_id)) info.read_only_key_ids.push_back(key_id);
     const auto described =

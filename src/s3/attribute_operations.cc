@@ -64,7 +64,7 @@ absl::Status GetObjectAttributes(Context& context) {
     } else if (name == "ObjectParts") {
       RETURN_IF_ERROR(AddObjectParts(request, file, response));
     } else if (name == "StorageClass") {
-      response.AddText(name, "STANDARD");
+      response.AddText(name, GetStorageClassName(file.storage_class));
     } else if (name == "ObjectSize") {
       response.AddNumber("ObjectSize", file.size);
     } else {

@@ -29,6 +29,7 @@ int GetHttpStatus(std::string_view name) {
       {"InvalidPartOrder", 400},
       {"InvalidRange", 416},
       {"InvalidRequest", 400},
+      {"InvalidStorageClass", 400},
       {"KeyConflict", 409},
       {"KeyTooLongError", 400},
       {"MalformedXML", 400},

@@ -69,7 +69,8 @@ class TreeWalker {
     AddKey({.key = key,
             .size = file.is_directory ? 0 : file.size,
             .modification_time_unix_ns = GetLastModifiedUnixNs(file),
-            .digest = GetDigest(file)});
+            .digest = GetDigest(file),
+            .storage_class = file.storage_class});
   }
 
   void AddKey(ListedKey listed_key) {

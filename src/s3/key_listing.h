@@ -42,6 +42,7 @@ struct ListedKey {
   uint64_t size = 0;
   int64_t modification_time_unix_ns = 0;
   ContentDigest digest;
+  StorageClass storage_class = StorageClass::kStandard;
 };
 
 struct KeyPage {

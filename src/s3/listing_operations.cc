@@ -64,7 +64,7 @@ void AddKeys(const Request& request, const ListingQuery& query, const std::vecto
     object.AddTime("LastModified", key.modification_time_unix_ns)
         .AddText("ETag", key.digest.GetQuotedEtag())
         .AddNumber("Size", key.size)
-        .AddText("StorageClass", "STANDARD");
+        .AddText("StorageClass", GetStorageClassName(key.storage_class));
     if (const std::optional<Checksum>& checksum = key.digest.checksum) {
       object.AddChecksumMethod(checksum->algorithm, checksum->IsComposite());
     }

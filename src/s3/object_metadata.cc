@@ -121,6 +121,10 @@ ContentDigest GetDigest(const FileInfo& file) {
   return digest;
 }
 
+const char* GetStorageClassName(StorageClass storage_class) {
+  return storage_class == StorageClass::kCold ? "STANDARD_IA" : "STANDARD";
+}
+
 int64_t GetLastModifiedUnixNs(const FileInfo& file) {
   const int64_t time_unix_ns = std::max(file.change_time_unix_ns, file.ancestor_move_time_unix_ns);
   // Feature level 1 records neither.

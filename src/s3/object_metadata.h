@@ -50,6 +50,9 @@ ContentDigest GetDigest(const FileInfo& file);
 // which a writer chooses, it does not decrease when the file at a path is replaced.
 int64_t GetLastModifiedUnixNs(const FileInfo& file);
 
+// Returns the class of Amazon's that has the same behavior: cold objects need no restore either.
+const char* GetStorageClassName(StorageClass storage_class);
+
 // Returns the attributes for the user metadata and the content headers of `request`.
 absl::StatusOr<Attributes> EncodeHeaders(const Request& request);
 // Returns those of `attributes` that came from EncodeHeaders().

@@ -88,6 +88,9 @@ absl::StatusOr<ResponsePlan> PlanResponse(const Request& request, const FileInfo
   plan.headers.merge(FormatDigestHeaders(digest));
   plan.headers["Last-Modified"] = date;
   plan.headers["Accept-Ranges"] = "bytes";
+  if (file.storage_class != StorageClass::kStandard) {
+    plan.headers["x-amz-storage-class"] = GetStorageClassName(file.storage_class);
+  }
   for (const auto& [name, value] : request.parameters) {
     if (name.starts_with(kOverridePrefix))
       plan.headers[name.substr(kOverridePrefix.size())] = value;

@@ -105,6 +105,7 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
                                                     "sdk-checksum-algorithm",
                                                     "signature",
                                                     "signedheaders",
+                                                    "storage-class",
                                                     "te",
                                                     "trailer",
                                                     "user-agent"};
@@ -117,12 +118,23 @@ bool IsSupportedHeader(std::string_view name, std::string_view value) {
       {"optional-object-attributes", "RestoreStatus"},
       {"request-payer", "requester"},
       {"security-token", ""},
-      {"storage-class", "STANDARD"},
       {"tagging", ""},
       {"tagging-directive", "COPY"},
       {"tagging-directive", "REPLACE"}};
   name.remove_prefix(kPrefix.size());
   return kNames.contains(name) || kDefaultValues.contains({name, value});
+}
+
+// The class has no effect, because only the rule of a directory may reduce the copies of a file.
+absl::Status ValidateStorageClass(const Request& request) {
+  static const std::set<std::string_view> kClassNames = {
+      "DEEP_ARCHIVE", "EXPRESS_ONEZONE",     "GLACIER",
+      "GLACIER_IR",   "INTELLIGENT_TIERING", "ONEZONE_IA",
+      "OUTPOSTS",     "REDUCED_REDUNDANCY",  "SNOW",
+      "STANDARD",     "STANDARD_IA"};
+  const std::optional<std::string> name = request.FindHeader("x-amz-storage-class");
+  if (!name || kClassNames.contains(*name)) return absl::OkStatus();
+  return MakeError("InvalidStorageClass", "x-amz-storage-class is not a storage class of S3");
 }
 
 Resource GetResource(const ObjectName& name) {
@@ -176,6 +188,7 @@ absl::StatusOr<Operation> FindOperation(const Request& request) {
   for (const auto& [name, value] : request.headers) {
     if (!IsSupportedHeader(name, value)) return MakeNotImplementedError("this value of " + name);
   }
+  RETURN_IF_ERROR(ValidateStorageClass(request));
   if (route->copy_operation == nullptr) return route->operation;
   RETURN_IF_ERROR(ValidateContentSource(request));
   return request.headers.contains("x-amz-copy-source") ? route->copy_operation : route->operation;

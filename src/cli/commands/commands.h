@@ -14,6 +14,7 @@ void AddContentCommands(Command& root);
 void AddListingCommands(Command& root);
 // mkdir, mv, snapshot, attributes, lock
 void AddNamespaceCommands(Command& root);
+void AddStorageClassCommand(Command& root);
 // rm, undelete, trash
 void AddTrashCommands(Command& root);
 // uploads list, abort

@@ -4,6 +4,7 @@
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/remote_path.h"
+#include "cli/commands/storage_class_command.h"
 #include "cli/output.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -57,6 +58,28 @@ void AddLsCommand(Command& root) {
   });
 }
 
+// A directory has the class of its rule, and a file the one in which its bytes are stored.
+absl::Status AddStorageFields(Client& client, const std::string& path, const FileInfo& file,
+                              Json& report) {
+  const absl::StatusOr<StorageInfo> info =
+      client.GetStorageClass(path, {.include_usage = !file.is_directory}).Get();
+  // Masters before 0.4.0 have no classes, a key with a path sees only that its ancestors exist, and
+  // the path may have been removed since its lookup.
+  if (absl::IsUnimplemented(info.status()) || absl::IsPermissionDenied(info.status()) ||
+      absl::IsNotFound(info.status())) {
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(info.status());
+  if (file.is_directory) {
+    report["storage_class"] = GetStorageClassName(info->rule.storage_class);
+    return absl::OkStatus();
+  }
+  report["storage_class"] =
+      info->cold_bytes == 0 ? "standard" : (info->standard_bytes == 0 ? "cold" : "mixed");
+  AddStoredBytes(*info, report);
+  return absl::OkStatus();
+}
+
 void AddStatCommand(Command& root) {
   Command& command = root.AddCommand("stat", "Show the metadata of a file or directory");
   const auto& path = command.AddArgument("PATH", "File or directory");
@@ -78,6 +101,7 @@ void AddStatCommand(Command& root) {
       report["verified_since"] = FormatOptionalTime(file.verified_since_unix_ms);
       report["retain_until"] = FormatOptionalTime(file.retain_until_unix_ms);
     }
+    RETURN_IF_ERROR(AddStorageFields(client, path, file, report));
     report["attributes"] = file.attributes;
     is_json ? PrintJson(report) : PrintFields(report);
     return absl::OkStatus();
@@ -87,16 +111,26 @@ void AddStatCommand(Command& root) {
 void AddDuCommand(Command& root) {
   Command& command = root.AddCommand("du", "Show the total size of a directory tree");
   const auto& path = command.AddArgument("PATH", "Directory or file (default /)", "/");
+  const auto& shows_storage = command.AddFlag(
+      "--stored", "Also measure the bytes of each storage class and on disk; visits every file");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) -> absl::Status {
     ASSIGN_OR_RETURN(const FileInfo file, client.GetFileInfo(path).Get());
     const uint64_t file_count = file.is_directory ? file.file_count : 1;
-    if (is_json) {
-      PrintJson({{"path", path}, {"size", file.size}, {"file_count", file_count}});
-    } else {
-      PrintLine(absl::StrFormat("%d bytes (%s) in %s  %s", file.size, FormatSize(file.size),
-                                FormatCount(file_count, "file"), path));
+    Json report = {{"path", path}, {"size", file.size}, {"file_count", file_count}};
+    std::string stored_text;
+    if (shows_storage) {
+      ASSIGN_OR_RETURN(const StorageInfo info,
+                       client.GetStorageClass(path, {.include_usage = true}).Get());
+      AddStoredBytes(info, report);
+      stored_text =
+          absl::StrFormat(": %s standard, %s cold, %s on disk", FormatSize(info.standard_bytes),
+                          FormatSize(info.cold_bytes), FormatSize(info.disk_bytes));
     }
+    is_json
+        ? PrintJson(report)
+        : PrintLine(absl::StrFormat("%d bytes (%s) in %s%s  %s", file.size, FormatSize(file.size),
+                                    FormatCount(file_count, "file"), stored_text, path));
     return absl::OkStatus();
   });
 }

@@ -87,6 +87,7 @@ void PrintTeamsAsJson(const std::vector<TeamInfo>& teams) {
                           {"trash_bytes", team.trash_bytes},
                           {"trash_files", team.trash_files},
                           {"unreferenced_bytes", team.unreferenced_bytes},
+                          {"cold_bytes", team.cold_bytes},
                           {"key_ids", ConvertKeyIdsToJson(team.key_ids)},
                           {"read_only_key_ids", ConvertKeyIdsToJson(team.read_only_key_ids)},
                           {"grants", FormatGrants(team)}});
@@ -100,14 +101,16 @@ void AppendKeyId(std::string* output, uint64_t key_id) {
 
 void PrintTeams(const std::vector<TeamInfo>& teams) {
   std::vector<std::vector<std::string>> rows = {{"NAME", "SIZE", "MAX SIZE", "FILES", "MAX FILES",
-                                                 "TRASH SIZE", "TRASH FILES", "KEYS", "GRANTS"}};
+                                                 "TRASH SIZE", "TRASH FILES", "COLD SIZE", "KEYS",
+                                                 "GRANTS"}};
   for (const TeamInfo& team : teams) {
-    rows.push_back(
-        {team.name, FormatSize(team.used_bytes),
-         team.max_bytes == 0 ? "-" : FormatSize(team.max_bytes), absl::StrCat(team.used_files),
-         team.max_files == 0 ? "-" : absl::StrCat(team.max_files), FormatSize(team.trash_bytes),
-         absl::StrCat(team.trash_files), absl::StrJoin(team.key_ids, ",", AppendKeyId),
-         absl::StrJoin(FormatGrants(team), ",", absl::PairFormatter(":"))});
+    rows.push_back({team.name, FormatSize(team.used_bytes),
+                    team.max_bytes == 0 ? "-" : FormatSize(team.max_bytes),
+                    absl::StrCat(team.used_files),
+                    team.max_files == 0 ? "-" : absl::StrCat(team.max_files),
+                    FormatSize(team.trash_bytes), absl::StrCat(team.trash_files),
+                    FormatSize(team.cold_bytes), absl::StrJoin(team.key_ids, ",", AppendKeyId),
+                    absl::StrJoin(FormatGrants(team), ",", absl::PairFormatter(":"))});
   }
   PrintTable(rows);
 }

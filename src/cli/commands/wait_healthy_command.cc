@@ -4,6 +4,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "cli/restart_safety.h"
+#include "cli/status_report.h"
 #include "client/administration.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -32,12 +33,27 @@ std::optional<std::string> FindMissingParity(const proto::ClusterStatus& status)
                          parity.inactive_reason().empty() ? "" : ": " + parity.inactive_reason());
 }
 
+// Returns the unfinished conversions, or nullopt if a scan of the last `waited_time` found none.
+std::optional<std::string> FindPendingConversion(const proto::ClusterStatus& status,
+                                                 Duration waited_time) {
+  if (!status.has_cold()) return std::nullopt;
+  if (std::string text = FormatColdProgress(status.cold()); !text.empty()) return text;
+  if (status.cold().has_scan_age_ms() &&
+      std::chrono::milliseconds(status.cold().scan_age_ms()) <= waited_time) {
+    return std::nullopt;
+  }
+  return "the leader is still scanning the storage classes";
+}
+
 absl::Status WaitUntilEncoded(Client& client, TimePoint deadline, Duration timeout) {
   proto::GetClusterStatusRequest request;
   request.set_starts_encoding(true);
+  const TimePoint start_time = std::chrono::steady_clock::now();
   while (true) {
+    const Duration waited_time = std::chrono::steady_clock::now() - start_time;
     ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, request).Get());
-    const std::optional<std::string> problem = FindMissingParity(status);
+    std::optional<std::string> problem = FindMissingParity(status);
+    if (!problem) problem = FindPendingConversion(status, waited_time);
     if (!problem) return absl::OkStatus();
     if (std::chrono::steady_clock::now() >= deadline) {
       return absl::FailedPreconditionError(absl::StrFormat("the data is not encoded after %s: %s",
@@ -86,7 +102,7 @@ void AddWaitHealthyCommand(Command& root) {
   const auto& allows_write_outage = command.AddFlag(
       "--allow-write-outage", "Accept three writable racks, or under three masters");
   const auto& requires_parity = command.AddFlag(
-      "--encoded", "First encode every sealed chunk, even if its stripe is not full");
+      "--encoded", "First encode every sealed chunk, and finish the changes of storage class");
   SetClientConfigAction(command, [&](const ClientConfig& config) -> absl::Status {
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
     const TimePoint deadline = std::chrono::steady_clock::now() + config.timeout;
