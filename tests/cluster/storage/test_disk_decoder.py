@@ -1,5 +1,7 @@
 """docs/formats.md suffices to read files from a backup of the masters and damaged disks."""
 
+from pathlib import Path
+
 from disk_decoder import DiskDecoder
 from local_cluster import MIB
 from test_parity import write_encoded_files
@@ -9,7 +11,7 @@ def create_decoder(cluster, excluded_servers=()):
     backup_file = cluster.directory / "backup"
     cluster.run_command("master-state", "backup", backup_file,
                         "--config", cluster.get_nodes(role="master")[0].config_file)
-    return DiskDecoder(backup_file, [node.data_directory
+    return DiskDecoder(backup_file, [Path(node.data_directory)
                                      for node in cluster.get_nodes(role="chunkserver")
                                      if node.name not in excluded_servers])
 
