@@ -320,6 +320,9 @@ Task<> AddPartCheck(ClientContext& context, const ExtentCache& extents, const Ex
     ClassifyRanges(part, result.problems, check);
     co_return;
   }
+  const bool is_insufficient = state == proto::LocatedExtent::PARITY_STATE_INSUFFICIENT;
+  if (is_insufficient || state == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE)
+    check.bytes_without_parity += part.range.length;
   FileCheck replica_check;
   ClassifyRanges(part, result.problems, replica_check);
   for (const FileRange& range : replica_check.under_replicated_ranges)
@@ -336,8 +339,9 @@ Task<> AddPartCheck(ClientContext& context, const ExtentCache& extents, const Ex
       std::make_shared<ExtentCache>(context, extents.GetReference(), extents.GetFileInfo(),
                                     /*include_replica_details=*/false),
       part.range.offset + part.range.length);
-  const bool decodes = state == proto::LocatedExtent::PARITY_STATE_UNEXAMINED ||
-                       (verify_data && state == proto::LocatedExtent::PARITY_STATE_DECODABLE);
+  const bool decodes =
+      state == proto::LocatedExtent::PARITY_STATE_UNEXAMINED ||
+      (verify_data && (state == proto::LocatedExtent::PARITY_STATE_DECODABLE || is_insufficient));
   for (const auto& [offset, entry] : unreadable_ranges) {
     co_await ClassifyByParity(*part.extent, entry.first, decodes ? &reader : nullptr, *entry.second,
                               check);

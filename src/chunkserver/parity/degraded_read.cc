@@ -6,6 +6,7 @@
 
 #include "chunkserver/parity/stripe_reader.h"
 #include "common/crc32c.h"
+#include "common/metrics.h"
 #include "protocol/block_checksums.h"
 #include "protocol/chunkserver_methods.h"
 #include "protocol/signed_message.h"
@@ -17,7 +18,7 @@ namespace {
 // width.
 constexpr Duration kMaxReplyTime = 250ms;
 // One slice of all members takes at most the link time of a second divided by this.
-constexpr uint64_t kSlicesPerSecond = 8;
+constexpr uint64_t kSlicesPerSecond = 4;
 constexpr uint64_t kMaxSliceBytes = kMiB;
 // Lets another replica be tried within the client's timeout.
 constexpr Duration kSourceSilenceTimeout = 1s;
@@ -81,6 +82,9 @@ class DegradedRead {
         GetReason(data.status()) != ErrorReason::kOverloaded) {
       data = co_await reader_.DecodeRange(grant_.chunk_id(), offset, block_length);
     }
+    static auto& decoded_bytes = GetCounter("rackfs_chunkserver_decoded_read_bytes_total",
+                                            "Bytes that were decoded for clients");
+    if (data.ok()) decoded_bytes.Increment(static_cast<int64_t>(data->size()));
     if (absl::IsDataLoss(data.status()) && !absl::IsDataLoss(replica_error))
       co_return replica_error;
     co_return data;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/masters/attempt_set.h"
+#include "client/read/decoded_read.h"
 #include "client/read/hedged_read.h"
 #include "client/read/load_probe.h"
 #include "client/read/replica_errors.h"
@@ -169,6 +170,12 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                          .is_continuation = has_made_progress_,
                          .timeout_factor = timeout_factor_,
                          .file_id = extents_->GetFileInfo().file_id};
+  if (NeedsDecoding(*extent)) {
+    const absl::StatusOr<VerifiedRange> range = co_await ReadFromDecoders(context_, read);
+    if (range.ok()) co_return Part{range->data, range->data.size(), range->crc32c};
+    // After another error, a suspect replica or another decoder may still succeed.
+    if (IsOverloaded(range.status())) co_return range.status();
+  }
   const TimePoint start_time = context_.runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const HedgedReadResult result,
                       co_await ReadWithHedges(context_, read, order, is_cancelled_));

@@ -112,7 +112,7 @@ class LeaderTerm final : public ClusterObserver {
   Rebalancer rebalancer_;
   RateQueue rate_queue_{context_, budget_};
   WritableSpaceCache writable_space_{context_};
-  ParityCensus parity_census_{context_};
+  ParityCensus parity_census_{context_, tracker_.GetStripeOutages()};
   EncodingState encoding_state_;
   ChunkClasses chunk_classes_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.

@@ -1,5 +1,7 @@
 #include "master/control/parity_census.h"
 
+#include <functional>
+
 namespace rackfs {
 namespace {
 
@@ -7,6 +9,11 @@ constexpr size_t kPagesPerStep = 16;
 constexpr size_t kPagesPerSlice = 8 * kPagesPerStep;
 
 }  // namespace
+
+ParityCensus::ParityCensus(LeaderContext& context, StripeOutages& outages)
+    : context_(context), outages_(outages), change_(context.runtime) {
+  outages.SetListener(std::bind_front(&ParityCensus::RecordStripeChange, this));
+}
 
 Task<> ParityCensus::CountContinuously() {
   size_t scanned_count = 0;
@@ -33,6 +40,18 @@ Task<> ParityCensus::CountContinuously() {
 void ParityCensus::RecordChunkChange(ChunkId chunk_id) {
   changed_page_indexes_.insert(GetChunkSlot(chunk_id) / kSlotsPerPage);
   change_.NotifyOne();
+}
+
+void ParityCensus::RecordStripeChange(StripeId stripe_id) {
+  const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
+  if (stripe == nullptr) return;
+  for (const ChunkId chunk_id : stripe->GetDataChunkIds()) RecordChunkChange(chunk_id);
+}
+
+bool ParityCensus::IsInUndecodableStripe(ChunkId chunk_id) const {
+  if (outages_.GetMargins().empty() || outages_.GetMargins().begin()->first >= 0) return false;
+  const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id);
+  return stripe != nullptr && outages_.IsUndecodable(stripe->stripe_id);
 }
 
 bool ParityCensus::LacksParity(ChunkSlot slot) const {
@@ -65,11 +84,12 @@ void ParityCensus::CountPage(size_t page_index) {
     if (!chunks.IsSlotUsed(slot)) continue;
     const ChunkRecord& record = chunks.GetRecords()[slot];
     const ChunkId chunk_id = chunks.GetChunkId(slot);
-    if (context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))
-      continue;
-    if (LacksParity(slot)) {
+    if (LacksParity(slot) || (record.referenced_bytes > 0 && IsInUndecodableStripe(chunk_id))) {
       ++counts.unprotected_count;
       counts.unprotected_bytes += record.length;
+    } else if (context_.GetState().GetStripes().IsCommittedMember(chunk_id,
+                                                                  proto::STORAGE_CLASS_COLD)) {
+      continue;
     } else if (record.is_sealed && record.referenced_bytes > 0) {
       counts.protected_bytes += record.length;
     } else if (chunks.GetOwner(chunk_id) == kStripeOwner) {

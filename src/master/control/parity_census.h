@@ -6,6 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/leader_context.h"
+#include "master/control/repair/stripe_outages.h"
 #include "proto/administration.pb.h"
 
 namespace rackfs {
@@ -13,14 +14,14 @@ namespace rackfs {
 // Counts the sealed chunks with and without parity, in pages of the chunk table. After one scan, it
 // counts a page again only when one of its chunks has changed.
 //
-// Thread ownership: belongs to the runtime of `context`. Lifetime: `context` must outlive it, and
-// it must outlive its call.
+// Thread ownership: belongs to the runtime of `context`. Lifetime: the arguments of the constructor
+// must outlive it, and it must outlive its call.
 class ParityCensus {
  public:
   static constexpr ChunkSlot kSlotsPerPage = 512;
 
   struct Counts {
-    // Referenced chunks outside a committed stripe.
+    // Referenced chunks outside a committed stripe, or in an undecodable one.
     uint64_t unprotected_count = 0;
     uint64_t unprotected_bytes = 0;
     uint64_t protected_bytes = 0;
@@ -30,7 +31,8 @@ class ParityCensus {
     uint64_t held_bytes = 0;
   };
 
-  explicit ParityCensus(LeaderContext& context) : context_(context), change_(context.runtime) {}
+  // Becomes the listener of `outages`.
+  ParityCensus(LeaderContext& context, StripeOutages& outages);
 
   // Returns after the end of the term.
   Task<> CountContinuously();
@@ -38,7 +40,7 @@ class ParityCensus {
   // Does not access the cluster state.
   void RecordChunkChange(ChunkId chunk_id);
 
-  // True if `slot`, which may be out of range, holds a sealed, referenced chunk without parity.
+  // True if `slot`, which may be out of range, holds a sealed, referenced chunk without a stripe.
   bool LacksParity(ChunkSlot slot) const;
 
   const std::vector<Counts>& GetPages() const { return pages_; }
@@ -50,9 +52,12 @@ class ParityCensus {
   void FillStatus(proto::ClusterStatus::Parity& parity) const;
 
  private:
+  void RecordStripeChange(StripeId stripe_id);
+  bool IsInUndecodableStripe(ChunkId chunk_id) const;
   void CountPage(size_t page_index);
 
   LeaderContext& context_;
+  const StripeOutages& outages_;
   ConditionVariable change_;
   std::vector<Counts> pages_;
   Counts totals_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 
@@ -11,7 +12,8 @@
 namespace rackfs {
 
 // Gives each lost or overdue member of a committed stripe one good replica, through a repair task
-// that decodes it. Ordinary repair then adds the other copies.
+// that decodes it. Ordinary repair then adds any other copies. The stripes with the lowest margin
+// go first; see StripeOutages.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it, and it must
 // outlive its call.
@@ -32,21 +34,42 @@ class ChunkRebuilder {
     TimePoint next_time = TimePoint::min();
   };
 
+  struct Candidate {
+    // That of the stripe after its running rebuilds and its earlier candidates.
+    int margin = 0;
+    ChunkId chunk_id = 0;
+    // Has the priority of a last replica, and does not wait for the dead timeout.
+    bool is_urgent = false;
+  };
+
   double GetRebuildFraction() const;
+  Attempts GetAttempts(ChunkId chunk_id) const;
   // True if no replica of the absent member can be expected soon.
-  bool NeedsRebuild(ChunkId chunk_id) const;
-  Task<> StartTask(ChunkId chunk_id);
-  Task<> RunTask(RepairTask task);
+  bool NeedsRebuild(const Candidate& candidate) const;
+  // Returns a bounded number of the most urgent members, ordered by margin.
+  Task<std::vector<Candidate>> ListCandidates();
+  void AppendCandidates(const Stripe& stripe, int margin, std::vector<Candidate>& candidates) const;
+  // Returns false if no task has started.
+  Task<bool> StartTasks(std::vector<Candidate> candidates);
+  // The caller has reserved `bytes_per_second`.
+  void StartTask(const Candidate& candidate, RepairTask task, uint64_t bytes_per_second);
+  Task<> RunTask(Candidate candidate, RepairTask task);
   // Returns nullopt if too few members are readable, or no disk is writable.
-  std::optional<RepairTask> PlanTask(ChunkId chunk_id, uint32_t attempt_count) const;
+  std::optional<RepairTask> PlanTask(const Candidate& candidate) const;
   // The first attempt reads one good replica of a member. Later ones may read all its replicas.
   DiskList SelectSources(ChunkId chunk_id, uint32_t attempt_count) const;
+  // Keeps the sources of only as many members as decoding needs, by their free rates.
+  void RemoveSpareSources(proto::StripeLayout& layout, ChunkId chunk_id) const;
   std::optional<DiskIndex> ChooseDestination(ChunkId chunk_id, const DiskList& holders,
                                              uint32_t attempt_count) const;
+  uint64_t GetAvailableRate(const ResourceList& resources) const;
 
   LeaderTerm& term_;
   LeaderContext& context_;
+  const StripeOutages& outages_;
   bool is_waiting_ = false;
+  size_t running_count_ = 0;
+  ConditionVariable task_end_;
   TaskGroup tasks_;
   absl::btree_map<ChunkId, Attempts> attempts_;
 };

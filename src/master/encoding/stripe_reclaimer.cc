@@ -1,6 +1,7 @@
 #include "master/encoding/stripe_reclaimer.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "common/metrics.h"
 #include "master/encoding/stripe_placement.h"
@@ -78,20 +79,28 @@ class StripeReclaimer {
   }
 
   Task<> RemoveUndecodableStripes() {
-    for (ChunkId cursor = 0; context_.IsActive();) {
-      const auto entry = outages_.GetMembers().upper_bound(cursor);
-      if (entry == outages_.GetMembers().end()) break;
-      cursor = entry->first;
-      const Stripe* stripe = GetStripes().FindStripe(entry->second.stripe_id);
-      if (stripe != nullptr && !stripe->IsCold() &&
-          outages_.CountLostMembers(stripe->stripe_id) > stripe->parity_count &&
-          std::ranges::count_if(stripe->chunk_ids, [&](ChunkId chunk_id) {
-            return IsDeletedEverywhere(context_, chunk_id);
-          }) > stripe->parity_count) {
+    for (std::pair<int, StripeId> cursor = {INT_MIN, 0}; context_.IsActive();) {
+      const auto entry = outages_.GetMargins().upper_bound(cursor);
+      if (entry == outages_.GetMargins().end() || entry->first >= 0) break;
+      cursor = *entry;
+      const Stripe* stripe = GetStripes().FindStripe(cursor.second);
+      if (stripe != nullptr && !stripe->IsCold() && IsUseless(*stripe))
         removals_.Spawn(RemoveStripe(stripe->stripe_id));
-      }
       co_await EndStripe();
     }
+  }
+
+  // True if the stripe can never decode again, or could only after the return of dead servers and
+  // no file waits for that.
+  bool IsUseless(const Stripe& stripe) const {
+    const auto exceeds_parity = [&](const auto& predicate) {
+      return std::ranges::count_if(stripe.chunk_ids, predicate) > stripe.parity_count;
+    };
+    if (!exceeds_parity(
+            [&](ChunkId id) { return term_.GetTracker().GetLostChunkIds().contains(id); }))
+      return false;
+    return !IsNeededForDecoding(stripe) ||
+           exceeds_parity([&](ChunkId id) { return IsDeletedEverywhere(context_, id); });
   }
 
   // True if a file depends on the stripe, or would after one more failure.

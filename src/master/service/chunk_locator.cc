@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "master/control/placement/file_capacity.h"
+#include "master/control/repair/stripe_outages.h"
 #include "master/encoding/stripe_sources.h"
 #include "protocol/signed_message.h"
 #include "protocol/stripe_layout.h"
@@ -69,7 +70,8 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
     proto::LocatedExtent& extent = extents[index];
     const ChunkId chunk_id = extent.extent().chunk_id();
     const Stripe* decoded_stripe = nullptr;
-    if (chunk_id != 0 && stripes.IsCommittedMember(chunk_id)) {
+    if (chunk_id != 0 && (stripes.IsCommittedMember(chunk_id) ||
+                          stripes.IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))) {
       const bool is_requested = std::ranges::count(requested_ids, chunk_id) > 0;
       extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_UNEXAMINED);
       if (is_requested || ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty()) {
@@ -78,15 +80,29 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
           response.set_has_more(true);
           return;
         }
-        const Stripe* stripe = stripes.FindCommittedStripe(chunk_id);
+        const Stripe* stripe = FindDecodingStripe(stripes, chunk_id);
         extent.set_parity_state(ExamineStripe(*stripe, chunk_id));
         // A report lists only replicas.
         if (is_requested || !include_details) decoded_stripe = stripe;
+      } else if (include_details) {
+        const Stripe& stripe = *FindDecodingStripe(stripes, chunk_id);
+        if (IsUndecodable(stripe)) extent.set_parity_state(ExamineStripe(stripe, chunk_id));
       }
       extent.set_omits_decoders(decoded_stripe == nullptr);
     }
     LocateExtent(extent, include_details, decoded_stripe);
   }
+}
+
+bool ChunkLocator::IsUndecodable(const Stripe& stripe) const {
+  const ChunkTable& chunks = state_.GetClusterState().GetChunks();
+  for (const ChunkId chunk_id : stripe.chunk_ids) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
+  return std::ranges::count_if(stripe.chunk_ids, [&](ChunkId chunk_id) {
+           return std::ranges::none_of(chunks.GetReplicas(chunk_id), [&](const Replica& replica) {
+             return replica.state == ReplicaState::kGood &&
+                    GetServers().IsDiskAvailable(replica.disk_index);
+           });
+         }) > stripe.parity_count;
 }
 
 proto::LocatedExtent::ParityState ChunkLocator::ExamineStripe(const Stripe& stripe,
@@ -141,6 +157,7 @@ void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_detai
   grant.set_length(extent.extent().length());
   if (extent.extent().has_crc32c()) grant.set_range_crc32c(extent.extent().crc32c());
   const ChunkRecord& chunk = *state_.GetClusterState().GetChunks().FindChunk(chunk_id);
+  extent.set_is_single_copy(chunk.is_single_copy);
   grant.mutable_committed_chunk()->set_length(chunk.length);
   grant.mutable_committed_chunk()->set_crc32c(chunk.crc32c);
   grant.set_trusts_legacy_replicas(settings_.control.trust_legacy_replicas);
@@ -190,6 +207,7 @@ void ChunkLocator::AddDecoders(const Stripe& stripe, proto::LocatedExtent& exten
       decoder.set_is_suspect(true);
     }
   }
+  extent.set_decoder_count(decoding.decoder_disk_ids_size());
   grant.set_decoding_grant(decoding.SerializeAsString());
 }
 

@@ -168,3 +168,25 @@ def test_purge_frees_most_space_after_a_shrink_below_the_size_for_parity(cluster
 
     wait_until(lambda: cluster.get_report("status")["parity"]["overhead_bytes"] < 10 * MIB)
     assert cluster.read_file("/file0") == contents["/file0"]
+
+
+def test_undecodable_stripe_of_purged_files_blocks_no_drain(cluster):
+    destroyed_racks = ("rack1", "rack2", "rack3", "rack4")
+    cluster.start_nodes("--racks=7", "--chunkservers-per-rack=2", "--chunk-size=1MiB", settings={
+        **SETTINGS, "liveness.mass_silence_fraction": "90%", "gc.deletion_delay": "1s",
+        "parity.interval": "3s"})
+    for index in range(40):
+        cluster.write_file(f"/{index}", generate_bytes(3 * MIB + 30_001 * index, index))
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=4m")
+    names = [node.name for node in cluster.get_nodes(role="chunkserver")
+             if node.rack in destroyed_racks]
+    destroy_servers(cluster, names)
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == len(names))
+
+    for file in json.loads(cluster.try_command("fsck", "--json").stdout)["affected_files"]:
+        if file.get("unavailable_ranges"):
+            cluster.run_command("rm", "--purge", file["path"])
+
+    wait_until(lambda: get_chunk_counts(cluster)["under_replicated"] == 0)
+    for rack in destroyed_racks:
+        cluster.run_command("drain", rack, "--timeout=10s")

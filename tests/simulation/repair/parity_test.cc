@@ -135,6 +135,20 @@ TEST_F(ParityTest, ReportsLossOfMoreMembersThanParity) {
   EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(client_.core->ReadFile("/data/file")).status()));
 }
 
+TEST_F(ParityTest, CountsTheMembersOfAnUndecodableStripeAsWithoutParity) {
+  StartCluster(16);
+  ASSERT_TRUE(WaitForParity());
+  const Stripe stripe = GetFirstStripe();
+  ASSERT_GT(stripe.GetDataChunkIds().size(), 3);
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds().first(3)) DamageAllReplicas(chunk_id);
+  GetWorld().RunFor(2min);
+  const uint64_t expected_bytes = stripe.GetDataChunkIds().size() * kMiB;
+  const proto::ClusterStatus::Parity parity = FetchStatus().parity();
+  EXPECT_EQ(parity.bytes_without_parity(), expected_bytes);
+  EXPECT_EQ(parity.bytes_with_parity(), 16 * kMiB - expected_bytes);
+  EXPECT_EQ(CheckFile(/*verify_data=*/false).bytes_without_parity, expected_bytes);
+}
+
 TEST_F(ParityTest, DoesNotCommitParityThatFinalDisksHaveDamaged) {
   UseSlowLinks();
   StartCluster(16);

@@ -74,6 +74,11 @@ ResourceList BandwidthBudget::ListOutgoingResources(DiskIndex source) const {
           GetResource(Kind::kRackOut, source)};
 }
 
+ResourceList BandwidthBudget::ListIncomingResources(DiskIndex destination) const {
+  return {GetResource(Kind::kDisk, destination), GetResource(Kind::kHostIn, destination),
+          GetResource(Kind::kRackIn, destination)};
+}
+
 void BandwidthBudget::SetLinkWeights(ResourceList& resources, uint32_t weight,
                                      uint32_t weight_divisor) {
   for (Resource& resource : resources) {

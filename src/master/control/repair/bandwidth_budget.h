@@ -67,6 +67,8 @@ class BandwidthBudget {
 
   // The disk, the outgoing host link and the outgoing rack uplink of `source`.
   ResourceList ListOutgoingResources(DiskIndex source) const;
+  // The disk, the incoming host link and the incoming rack uplink of `destination`.
+  ResourceList ListIncomingResources(DiskIndex destination) const;
 
   // Lets each byte of a task put only `weight / weight_divisor` bytes on the links of `resources`.
   static void SetLinkWeights(ResourceList& resources, uint32_t weight, uint32_t weight_divisor);

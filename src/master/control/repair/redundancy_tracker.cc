@@ -256,7 +256,7 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
     redundancy = Redundancy::kNoLiveRack;
   }
   const bool is_referenced = !record.is_sealed || record.referenced_bytes > 0;
-  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
+  if (const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id)) {
     stripe_outages_.AddMember(chunk_id,
                               {stripe->stripe_id, stripe->parity_count, redundancy, is_referenced});
     // Without a parity or vacant member, the stripe is degraded, but no file is unreadable.

@@ -70,6 +70,7 @@ class RedundancyTracker {
   const absl::btree_set<ChunkId>& GetLostChunkIds() const { return lost_chunk_ids_; }
 
   const StripeOutages& GetStripeOutages() const { return stripe_outages_; }
+  StripeOutages& GetStripeOutages() { return stripe_outages_; }
 
   // True while changes that may queue chunks are not assessed yet.
   bool HasUrgentWork() const;

@@ -1,14 +1,16 @@
 #include "master/control/repair/stripe_outages.h"
 
+#include <algorithm>
+
 namespace rackfs {
 
 void StripeOutages::AddMember(ChunkId chunk_id, const Member& member) {
   members_.emplace(chunk_id, member);
-  CountMember(member, 1);
+  CountMember(chunk_id, member, 1);
 }
 
 void StripeOutages::RemoveMember(ChunkId chunk_id) {
-  if (const auto entry = members_.extract(chunk_id)) CountMember(entry.mapped(), -1);
+  if (const auto entry = members_.extract(chunk_id)) CountMember(chunk_id, entry.mapped(), -1);
 }
 
 StripeOutages::Outage StripeOutages::GetOutage(StripeId stripe_id) const {
@@ -16,25 +18,40 @@ StripeOutages::Outage StripeOutages::GetOutage(StripeId stripe_id) const {
   return entry == outages_.end() ? Outage() : entry->second;
 }
 
-void StripeOutages::CountMember(const Member& member, int sign) {
+void StripeOutages::CountMember(ChunkId chunk_id, const Member& member, int sign) {
   Outage& outage = outages_[member.stripe_id];
-  CountOutage(outage, member.parity_count, -1);
+  outage.parity_count = member.parity_count;
+  const bool was_undecodable = outage.IsUndecodable();
+  CountOutage(outage, -1);
+  margins_.erase({outage.GetMargin(), member.stripe_id});
+  if (sign > 0) {
+    outage.chunk_ids.push_back(chunk_id);
+  } else {
+    outage.chunk_ids.erase(std::ranges::find(outage.chunk_ids, chunk_id));
+  }
   const bool is_lost = member.redundancy == Redundancy::kLost;
-  outage.absent_count += sign;
   if (is_lost) outage.lost_count += sign;
-  if (member.is_referenced && member.redundancy != Redundancy::kReconciling) {
+  if (member.redundancy == Redundancy::kReconciling) {
+    outage.reconciling_count += sign;
+  } else if (member.is_referenced) {
     outage.referenced_count += sign;
     if (is_lost) outage.referenced_lost_count += sign;
   }
-  CountOutage(outage, member.parity_count, 1);
-  if (outage.absent_count == 0) outages_.erase(member.stripe_id);
+  CountOutage(outage, 1);
+  const bool has_changed = outage.IsUndecodable() != was_undecodable;
+  if (outage.chunk_ids.empty()) {
+    outages_.erase(member.stripe_id);
+  } else {
+    margins_.emplace(outage.GetMargin(), member.stripe_id);
+  }
+  if (has_changed && listener_) listener_(member.stripe_id);
 }
 
-void StripeOutages::CountOutage(const Outage& outage, int parity_count, int sign) {
+void StripeOutages::CountOutage(const Outage& outage, int sign) {
   const int64_t referenced_count = int64_t{sign} * outage.referenced_count;
-  if (outage.absent_count <= parity_count) counts_.recoverable_count += referenced_count;
-  if (outage.absent_count < parity_count) counts_.readable_count += referenced_count;
-  if (outage.lost_count <= parity_count) {
+  if (outage.GetMargin() >= 0) counts_.recoverable_count += referenced_count;
+  if (outage.GetMargin() > 0) counts_.readable_count += referenced_count;
+  if (outage.lost_count <= outage.parity_count) {
     counts_.restorable_count += int64_t{sign} * outage.referenced_lost_count;
   }
 }

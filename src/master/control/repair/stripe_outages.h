@@ -1,18 +1,31 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include "master/control/repair/chunk_assessment.h"
 #include "metadata/cluster/stripe_table.h"
 
 namespace rackfs {
 
+// Returns the committed stripe that decodes `chunk_id`, or null. The chunk must exist. During a
+// change of its class it has two, of which the cold one is narrower and has more parity.
+inline const Stripe* FindDecodingStripe(const StripeTable& stripes, ChunkId chunk_id) {
+  const Stripe* stripe = stripes.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  return stripe != nullptr ? stripe : stripes.FindCommittedStripe(chunk_id);
+}
+
 // The *absent* members of committed stripes, which have no good replica on a healthy disk, and what
 // parity can do for them. Performs no I/O.
 class StripeOutages {
  public:
+  using ChunkIdList = absl::InlinedVector<ChunkId, 2>;
+
   struct Member {
     StripeId stripe_id = 0;
     uint16_t parity_count = 0;
@@ -31,6 +44,9 @@ class StripeOutages {
     int64_t restorable_count = 0;
   };
 
+  // `listener` is called when the result of IsUndecodable() has changed for a stripe.
+  void SetListener(std::function<void(StripeId)> listener) { listener_ = std::move(listener); }
+
   // `chunk_id` must not be listed.
   void AddMember(ChunkId chunk_id, const Member& member);
   // Ignores a chunk that is not listed.
@@ -39,12 +55,26 @@ class StripeOutages {
   const absl::btree_map<ChunkId, Member>& GetMembers() const { return members_; }
   const Counts& GetCounts() const { return counts_; }
 
-  size_t CountAbsentMembers(StripeId stripe_id) const { return GetOutage(stripe_id).absent_count; }
-  size_t CountLostMembers(StripeId stripe_id) const { return GetOutage(stripe_id).lost_count; }
+  // The stripes with an absent member, by their *margin*: the parity count minus the absent
+  // members.
+  const absl::btree_set<std::pair<int, StripeId>>& GetMargins() const { return margins_; }
+
+  ChunkIdList ListAbsentMembers(StripeId stripe_id) const { return GetOutage(stripe_id).chunk_ids; }
+  size_t CountAbsentMembers(StripeId stripe_id) const {
+    return GetOutage(stripe_id).chunk_ids.size();
+  }
+  // True if more members are absent than the stripe has parity, apart from those on reconciling
+  // disks. It then protects none of them.
+  bool IsUndecodable(StripeId stripe_id) const { return GetOutage(stripe_id).IsUndecodable(); }
 
  private:
   struct Outage {
-    int absent_count = 0;
+    int GetMargin() const { return parity_count - static_cast<int>(chunk_ids.size()); }
+    bool IsUndecodable() const { return GetMargin() + reconciling_count < 0; }
+
+    ChunkIdList chunk_ids;
+    int parity_count = 0;
+    int reconciling_count = 0;
     int lost_count = 0;
     int referenced_count = 0;
     int referenced_lost_count = 0;
@@ -52,12 +82,14 @@ class StripeOutages {
 
   Outage GetOutage(StripeId stripe_id) const;
   // `sign` is 1 to add and -1 to subtract.
-  void CountMember(const Member& member, int sign);
-  void CountOutage(const Outage& outage, int parity_count, int sign);
+  void CountMember(ChunkId chunk_id, const Member& member, int sign);
+  void CountOutage(const Outage& outage, int sign);
 
   absl::btree_map<ChunkId, Member> members_;
   absl::btree_map<StripeId, Outage> outages_;
+  absl::btree_set<std::pair<int, StripeId>> margins_;
   Counts counts_;
+  std::function<void(StripeId)> listener_;
 };
 
 }  // namespace rackfs
