@@ -22,6 +22,7 @@ from ceph_system import CephSystem, raise_aio_limit  # noqa: E402
 from client_load import ClientLoad  # noqa: E402
 from command_load import CommandLoad  # noqa: E402
 from delay_line import delay_clients  # noqa: E402
+from encoding_progress import observe_encoding  # noqa: E402
 from hardware import REQUEST_BYTES, EmulatedDisks, Hardware  # noqa: E402
 from interfaces import INTERFACES, InterfaceTransfers  # noqa: E402
 from load_search import search_highest_rate  # noqa: E402
@@ -184,8 +185,12 @@ class Trial:
 
     def run_step(self, rate: int, is_degraded: bool) -> Report:
         load = self.start_requests(rate)
-        time.sleep(self.arguments.step_seconds)
-        return self.describe_rate(rate, is_degraded) | load.stop_load()
+        report = self.describe_rate(rate, is_degraded)
+        if self.arguments.observe_encoding and isinstance(self.system, RackfsSystem):
+            report |= observe_encoding(self.system, self.arguments.step_seconds)
+        else:
+            time.sleep(self.arguments.step_seconds)
+        return report | load.stop_load()
 
     def lose_rack(self, rates: list[int]) -> Iterator[Report]:
         leader_rack = self.system.get_leader_rack()
@@ -267,6 +272,8 @@ def parse_arguments() -> argparse.Namespace:
         help="find the highest sustained load of this phase, with a new cluster for each load")
     add("--search-range", nargs=3, type=int, default=[200, 820, 20],
         metavar=("MIN", "MAX", "STEP"), help="the loads that --search bisects, in MB/s")
+    add("--observe-encoding", action="store_true",
+        help="report the rate and the backlog of parity in each step")
     add("--leader-rack", action="store_true", help="lose the rack of the leader of rackfs")
     add("--step-seconds", type=float, default=30, help="length of a phase or step")
     add("--runs", type=int, default=1, help="runs of each system")

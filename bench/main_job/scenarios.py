@@ -19,6 +19,10 @@ SCENARIOS: dict[str, dict[str, Any]] = {
     # The 32 files must be large enough for the repair to outlast the transfers.
     "dense-transfer": {**DENSE_HARDWARE, "servers_per_rack": 2, "file_mib": 2048,
                        "degraded_one_file": True, "interfaces": ["library", "put"]},
+    # The appends of 183 MB/s are a tenth of the write limit. A sixteenth of the default chunk size
+    # and of the default interval shortens the encoding of a full stripe from 21 minutes to 80 s.
+    "parity": {"file_mib": 64, "step_seconds": 240, "fault_free": [183, 712],
+               "observe_encoding": True, "set": ["chunk.size=16MiB", "parity.interval=19s"]},
     "overload": {"file_mib": 768, "step_seconds": 20,
                  "degraded": [round(factor * REFERENCE_CAPACITY) for factor in (1.25, 2, 5)]},
 }

@@ -39,6 +39,10 @@ def format_summary_line(report: Report) -> str:
         fields.append(f"rss={report['peak_memory_mib']}MiB")
     if "committed_pending_stripe_counts" in report:
         fields.append("stripes={}+{}".format(*report["committed_pending_stripe_counts"]))
+    if "gb_without_parity" in report:
+        fields += [f"encoded={report['encoded_mb_per_second']}MB/s",
+                   f"fetched={report['fetched_mb_per_second']}MB/s",
+                   f"backlog={','.join(map(str, report['gb_without_parity']))}GB"]
     if "scrub deadline" in report["violations"]:
         fields.append("SCRUB-OVERDUE")
     return " ".join(fields)
