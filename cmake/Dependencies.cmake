@@ -9,6 +9,7 @@ find_package(Threads REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 find_package(ZLIB REQUIRED)
+find_library(RACKFS_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 
 # Executables link Abseil and Protobuf statically, which saves the loading of 30 shared objects in
 # each command. The shared client library must use the same Abseil as the program that loads it.

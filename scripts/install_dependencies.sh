@@ -8,7 +8,7 @@ packages=(
   ccache clang-19 cmake lld lld-19 ninja-build pkgconf protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libfuse3-dev libgmock-dev libgtest-dev libisal-dev
   libprotobuf-dev libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev
-  nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev
+  nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev fuse3 libjemalloc-dev libipsec-mb-dev
 )
 for group; do
   case $group in

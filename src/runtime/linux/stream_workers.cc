@@ -40,7 +40,7 @@ StreamWorkers::~StreamWorkers() {
 }
 
 Task<absl::Status> StreamWorkers::RunHandshake(std::shared_ptr<Socket> socket,
-                                               std::shared_ptr<TlsTransport> tls,
+                                               std::shared_ptr<TlsHandshake> tls,
                                                TimePoint deadline) {
   HandshakeQueue::Permit permit;
   if (tls->IsAccepting()) {

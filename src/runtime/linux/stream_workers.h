@@ -7,7 +7,7 @@
 #include "runtime/linux/connection_threads.h"
 #include "runtime/linux/handshake_queue.h"
 #include "runtime/linux/thread_pool.h"
-#include "runtime/linux/tls_transport.h"
+#include "runtime/linux/tls_handshake.h"
 
 namespace rackfs {
 
@@ -21,7 +21,7 @@ class StreamWorkers {
 
   // Completes the handshake of `tls` on `socket`. Steps beyond a share of the loop's time run on
   // other threads, so that neither a mass reconnection nor refused keys delay its requests.
-  Task<absl::Status> RunHandshake(std::shared_ptr<Socket> socket, std::shared_ptr<TlsTransport> tls,
+  Task<absl::Status> RunHandshake(std::shared_ptr<Socket> socket, std::shared_ptr<TlsHandshake> tls,
                                   TimePoint deadline);
 
   // Runs the non-blocking `transfer` of about `length` bytes for the stream `stream_id`. A handoff

@@ -9,12 +9,12 @@
 
 #include "common/constants.h"
 #include "common/status.h"
-#include "runtime/linux/tls_transport.h"
+#include "runtime/linux/tls_handshake.h"
 
 namespace rackfs {
 namespace {
 
-// OpenSSL can already hold this much of the missing bytes, in an incomplete record.
+// The transport can already hold this much of the missing bytes, in an incomplete record.
 constexpr size_t kTlsRecordBytes = SSL3_RT_MAX_PACKET_SIZE;
 constexpr size_t kMaxWakeupThresholdBytes = 256 * kKiB;
 
@@ -157,18 +157,14 @@ Task<absl::StatusOr<std::shared_ptr<Stream>>> EstablishStream(StreamWorkers& wor
   socket->SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
   socket->DisablePacingIfLocal();
   const bool is_accepted = credentials.resolve_key != nullptr;
-  const auto tls = std::make_shared<TlsTransport>(socket->GetDescriptor(), std::move(credentials),
+  const auto tls = std::make_shared<TlsHandshake>(socket->GetDescriptor(), std::move(credentials),
                                                   use_encryption);
   CO_RETURN_IF_ERROR(co_await workers.RunHandshake(socket, tls, deadline));
   socket->SetTrafficClass(TrafficClass::kDefault);
-  std::shared_ptr<Transport> transport = tls;
-  if (!tls->IsEncryptionEnabled()) {
-    if (use_encryption) {
-      co_return absl::FailedPreconditionError("encryption is required, but the server disables it");
-    }
-    transport = std::make_shared<PlaintextTransport>(socket->GetDescriptor());
+  if (use_encryption && !tls->IsEncryptionEnabled()) {
+    co_return absl::FailedPreconditionError("encryption is required, but the server disables it");
   }
-  co_return std::make_shared<TcpStream>(workers, std::move(socket), std::move(transport),
+  co_return std::make_shared<TcpStream>(workers, std::move(socket), tls->TakeTransport(),
                                         tls->GetIdentity(), is_accepted);
 }
 

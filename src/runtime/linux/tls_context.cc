@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include <openssl/crypto.h>
 #include <openssl/sha.h>
 
 #include "common/check.h"
@@ -64,6 +65,20 @@ int SelectProtocol(SSL* ssl, const unsigned char** selected, unsigned char* sele
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
+// OpenSSL exposes traffic secrets only as key log lines: "LABEL CLIENT_RANDOM SECRET", in hex.
+void StoreTrafficSecret(const SSL* ssl, const char* line) {
+  const std::string_view text = line;
+  const bool is_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  TlsCredentials& credentials = GetCredentials(ssl);
+  TrafficSecret& secret =
+      (is_client ? credentials.client_secret : credentials.server_secret).emplace();
+  size_t length = 0;
+  RACKFS_CHECK(OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &length,
+                                     line + text.rfind(' ') + 1, '\0') == 1 &&
+               length == secret.bytes.size());
+}
+
 SSL_CTX* CreateContext() {
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   RACKFS_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
@@ -74,6 +89,7 @@ SSL_CTX* CreateContext() {
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_keylog_callback(context, StoreTrafficSecret);
   SSL_CTX_set_psk_use_session_callback(context, OfferClientKey);
   SSL_CTX_set_psk_find_session_callback(context, FindServerKey);
   const std::string protocols =

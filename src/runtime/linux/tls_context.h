@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include <openssl/ssl.h>
 
+#include "runtime/linux/tls_record_cipher.h"
 #include "runtime/network.h"
 
 namespace rackfs {
@@ -22,6 +24,9 @@ struct TlsCredentials {
   KeyResolver resolve_key;
   // The application protocol that a server selects. A client offers both.
   std::string_view protocol = kEncryptedProtocol;
+  // The handshake sets these.
+  std::optional<TrafficSecret> client_secret;
+  std::optional<TrafficSecret> server_secret;
 };
 
 // Returns a TLS 1.3 connection that authenticates only with external pre-shared keys, with an
