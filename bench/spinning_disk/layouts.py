@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Measures the disk time of a durable 4 MiB append for several replica layouts, and the latency of
-its sync beside reads. Needs root. See journal/few-seeks.md."""
+its sync beside reads. Arguments select the file systems. Needs root. See journal/few-seeks.md."""
 
 import json
 import mmap
@@ -8,6 +8,7 @@ import os
 import random
 import statistics
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -91,7 +92,7 @@ def measure_append_latency_ms(directory: Path, reader_count: int) -> int:
 
 
 def main() -> None:
-    for file_system in ("ext4", "xfs"):
+    for file_system in sys.argv[1:] or ("ext4", "xfs"):
         directory = Path(tempfile.mkdtemp(prefix="rackfs-layouts-"))
         try:
             subprocess.run([DISK_SCRIPT, "create", directory, file_system], check=True)
