@@ -1,5 +1,7 @@
 #include "chunkserver/chunkserver_options.h"
 
+#include <algorithm>
+
 namespace rackfs {
 
 void ChunkserverSettings::Register(SettingsRegistry& registry) {
@@ -10,8 +12,9 @@ void ChunkserverSettings::Register(SettingsRegistry& registry) {
                        "stalled and receives no new chunks.");
   registry.AddDuration("disk.seek_time", &seek_time,
                        "Time of a random access to one disk. A shorter one is detected.");
-  registry.AddSize("chunkserver.memory_limit", &memory_limit_bytes, 64 * kMiB, 1024 * kGiB,
-                   "Bound on the buffers and caches of one chunkserver.");
+  registry.AddSize("chunkserver.memory_limit", &memory_limit_bytes, 0, 1024 * kGiB,
+                   "Bound on the buffers and caches of one chunkserver; 0 is 512 MiB, or more for "
+                   "many disks on a fast link.");
   registry.AddSize("chunkserver.cache_size", &cache_bytes, 0, 1024 * kGiB,
                    "Memory, beyond chunkserver.memory_limit, for blocks that many clients read at "
                    "once. Zero makes every read reach a disk.");
@@ -21,6 +24,14 @@ void ChunkserverSettings::Register(SettingsRegistry& registry) {
   registry.AddFlag("chunkserver.enable_pacing", &enable_pacing,
                    "Enforces the rates of repair and scrub requests and the 25% cap. Disable it "
                    "only as the control of a test.");
+}
+
+uint64_t ChunkserverOptions::GetServerBandwidth() const {
+  uint64_t disk_bandwidth = 1;
+  for (const std::string& directory : disk_directories) {
+    disk_bandwidth += GetDiskBandwidth(directory);
+  }
+  return std::min(bandwidth.host_bandwidth, disk_bandwidth);
 }
 
 }  // namespace rackfs

@@ -12,18 +12,23 @@
 
 namespace rackfs {
 
+// The least value of chunkserver.memory_limit other than zero.
+inline constexpr uint64_t kMinChunkserverMemoryBytes = 64 * kMiB;
+
 // Register() describes each field.
 struct ChunkserverSettings {
   Duration heartbeat_interval = 250ms;
   Duration stall_timeout = 5s;
   Duration seek_time = 8ms;
-  uint64_t memory_limit_bytes = 512 * kMiB;
+  uint64_t memory_limit_bytes = 0;
   uint64_t cache_bytes = 64 * kMiB;
   uint64_t disk_reserve_bytes = 256 * kMiB;
   // Disabling this removes the bound on repair traffic; do so only as the control of a test.
   bool enable_pacing = true;
   // Not a setting. The simulator sets it, so that its few clients reach the cache servers.
   bool treats_all_reads_as_popular = false;
+  // Likewise, so that its slow servers and short transfers use the threads for checksums.
+  bool offloads_whole_blocks = false;
 
   void Register(SettingsRegistry& registry);
 };
@@ -48,6 +53,8 @@ struct ChunkserverOptions {
   bool format_empty_disks = false;
   // The number of descriptors that the process may have open.
   uint64_t descriptor_limit = UINT64_MAX;
+  // The memory of the machine or control group.
+  uint64_t machine_memory_bytes = UINT64_MAX;
   BandwidthSettings bandwidth;
   // Replaces `bandwidth.disk_bandwidth` for these members of `disk_directories`.
   std::map<std::string, uint64_t> disk_bandwidths;
@@ -57,6 +64,9 @@ struct ChunkserverOptions {
     const auto entry = disk_bandwidths.find(directory);
     return entry == disk_bandwidths.end() ? bandwidth.disk_bandwidth : entry->second;
   }
+
+  // Returns the lower of the link's rate and the sum of the disks' rates.
+  uint64_t GetServerBandwidth() const;
 };
 
 }  // namespace rackfs

@@ -30,11 +30,36 @@ constexpr uint64_t kRunningBytesDivisor = 2;
 // A known retransmission also pays for those unknown ones, and for duplicate acknowledgements.
 constexpr uint64_t kRetransmissionFactor = 2;
 
+// The default memory limit is this much of the server's bandwidth, within the following bounds. The
+// minimum overrides the others. See journal/dense-servers.md.
+constexpr uint64_t kDefaultMemorySeconds = 2;
+constexpr uint64_t kMaxDefaultBytesPerDisk = 256 * kMiB;
+constexpr uint64_t kMachineMemoryDivisor = 4;
+constexpr uint64_t kMinDefaultMemoryBytes = 512 * kMiB;
+
+uint64_t ComputeMemoryLimit(const ChunkserverOptions& options) {
+  if (options.settings.memory_limit_bytes > 0) return options.settings.memory_limit_bytes;
+  return std::max(kMinDefaultMemoryBytes,
+                  std::min({kDefaultMemorySeconds * options.GetServerBandwidth(),
+                            kMaxDefaultBytesPerDisk * options.disk_directories.size(),
+                            options.machine_memory_bytes / kMachineMemoryDivisor}));
+}
+
+// The checksums of a slower server take under a tenth of its event loop, and a handoff would only
+// add CPU time and latency.
+constexpr uint64_t kMinOffloadingBandwidth = 500'000'000;
+constexpr uint64_t kMinOffloadedBytes = 512 * kKiB;
+
+uint64_t ComputeMinOffloadedBytes(const ChunkserverOptions& options) {
+  if (options.settings.offloads_whole_blocks) return kBlockBytes;
+  return options.GetServerBandwidth() >= kMinOffloadingBandwidth ? kMinOffloadedBytes : UINT64_MAX;
+}
+
 }  // namespace
 
 ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   // The rest is for idle pooled buffers, connections and the inventory.
-  const uint64_t unit_bytes = options.settings.memory_limit_bytes / 32;
+  const uint64_t unit_bytes = ComputeMemoryLimit(options) / 32;
   const uint64_t disk_count = std::max<size_t>(options.disk_directories.size(), 1);
   const uint64_t replica_count =
       std::min(kMaxOpenReplicaCount, options.descriptor_limit / kDescriptorLimitDivisor);
@@ -50,6 +75,7 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
           .stripe_bytes = unit_bytes,
           .incoming_connection_count = connection_count,
           .outgoing_connection_count = std::min(connection_count / 2, kMaxOutgoingConnectionCount),
+          .min_offloaded_checksum_bytes = ComputeMinOffloadedBytes(options),
           .read_stream_bytes = std::max(5 * unit_bytes / disk_count, 3 * kMaxFrameBytes),
           .read_ahead_bytes = transfer_budget_bytes,
           .background_read_bytes = std::max(unit_bytes / disk_count, kMaxFrameBytes),

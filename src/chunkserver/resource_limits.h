@@ -8,7 +8,7 @@
 
 namespace rackfs {
 
-// The division of a server's memory and descriptors.
+// The division of a server's memory, descriptors and threads.
 struct ResourceLimits {
   uint64_t request_bytes = 0;
   // For the frames that have a credit.
@@ -17,6 +17,8 @@ struct ResourceLimits {
   uint64_t stripe_bytes = 0;
   size_t incoming_connection_count = 0;
   size_t outgoing_connection_count = 0;
+  // The checksums of at least this many bytes are computed on another thread.
+  uint64_t min_offloaded_checksum_bytes = UINT64_MAX;
 
   // These apply to each disk, so that a slow disk cannot take the share of the others.
   uint64_t read_stream_bytes = 0;

@@ -60,6 +60,8 @@ struct ServedDisk {
   // A repair waits for the reads of other servers, so the two must not share a budget.
   Semaphore background_read_buffers;
   Semaphore repair_buffers;
+  // Keeps the frames of clients in order while other threads compute their checksums.
+  Semaphore frame_order_mutex;
   FenceFile fence_file;
   DiskMonitor monitor;
   ReplicaStore store;

@@ -1,7 +1,5 @@
 #include "chunkserver/server_context.h"
 
-#include <algorithm>
-
 #include "common/metrics.h"
 
 namespace rackfs {
@@ -9,11 +7,7 @@ namespace {
 
 WriteCreditOptions MakeCreditOptions(const ChunkserverOptions& options,
                                      const ResourceLimits& limits) {
-  uint64_t disk_bandwidth = 1;
-  for (const std::string& directory : options.disk_directories) {
-    disk_bandwidth += options.GetDiskBandwidth(directory);
-  }
-  return {.bandwidth = std::min(options.bandwidth.host_bandwidth, disk_bandwidth),
+  return {.bandwidth = options.GetServerBandwidth(),
           // Admission control lets one team use 7/8, and frames can arrive after their credit.
           .memory_bytes = limits.write_stream_bytes * 4 / 5,
           .has_several_disks = options.disk_directories.size() > 1};

@@ -26,8 +26,13 @@ bool IsEnoent(const absl::Status& status) {
 
 }  // namespace
 
-Device::Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options)
-    : runtime_(runtime), disk_(disk), queue_(runtime, options), directory_sync_mutex_(runtime, 1) {}
+Device::Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options,
+               uint64_t min_offloaded_checksum_bytes)
+    : runtime_(runtime),
+      disk_(disk),
+      checksum_executor_(runtime, min_offloaded_checksum_bytes),
+      queue_(runtime, options),
+      directory_sync_mutex_(runtime, 1) {}
 
 Task<absl::StatusOr<std::shared_ptr<File>>> Device::OpenFile(std::string path, OpenMode mode) {
   const OpenOptions options{

@@ -11,6 +11,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
+#include "chunkserver/disk/checksum_executor.h"
 #include "chunkserver/disk/io_queue.h"
 #include "common/status.h"
 #include "runtime/disk.h"
@@ -43,10 +44,12 @@ using BadSectorMap = std::map<uint64_t, TimePoint>;
 // Thread ownership: belongs to `runtime`. Lifetime: `disk` must outlive it, and it its operations.
 class Device {
  public:
-  Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options = {});
+  Device(Runtime& runtime, Disk& disk, const DiskSchedulerOptions& options = {},
+         uint64_t min_offloaded_checksum_bytes = UINT64_MAX);
 
   Runtime& GetRuntime() const { return runtime_; }
   Disk& GetDisk() const { return disk_; }
+  const ChecksumExecutor& GetChecksumExecutor() const { return checksum_executor_; }
 
   // Runs an operation of the disk or of one of its files, and records its duration and errors.
   // ENOENT becomes Unavailable, because callers take NotFound as proof that a replica is absent.
@@ -152,6 +155,7 @@ class Device {
 
   Runtime& runtime_;
   Disk& disk_;
+  const ChecksumExecutor checksum_executor_;
   std::list<TimePoint> start_times_;
   uint64_t error_count_ = 0;
   uint64_t failed_flush_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
+#include <iterator>
 #include <optional>
 
 #include "common/crc32c.h"
@@ -25,10 +27,11 @@ std::vector<Block> PlanRead(const ReplicaIndex& index, uint64_t offset, uint64_t
   return blocks;
 }
 
-// Verifies `blocks` up to the first damaged one, adds their checksums to `range`, and returns their
-// bytes within [offset, end). Moves data within `sectors` only to close the gap between records.
-Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, uint64_t offset,
-                     uint64_t end, BlockRange& range) {
+// Verifies `blocks` up to the first damaged one, and returns their bytes within [offset, end).
+// Moves data within `sectors` only to close the gap between records.
+BlockRange ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, uint64_t offset,
+                         uint64_t end) {
+  BlockRange range;
   const uint64_t sectors_offset = RoundDownToSector(blocks.front().file_offset);
   const uint64_t data_start =
       blocks.front().file_offset - sectors_offset + (offset - blocks.front().chunk_offset);
@@ -48,7 +51,8 @@ Buffer ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, ui
     range.block_lengths.push_back(static_cast<uint32_t>(used.size()));
     range.block_crc32cs.push_back(used_crc32c);
   }
-  return data_end == data_start ? Buffer() : sectors.Slice(data_start, data_end - data_start);
+  if (data_end > data_start) range.data = sectors.Slice(data_start, data_end - data_start);
+  return range;
 }
 
 }  // namespace
@@ -68,7 +72,11 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t
         const Buffer sectors,
         co_await replica.device.ReadSectors(*replica.file, file_offset, file_end - file_offset,
                                             context, replica.bad_sectors.get()));
-    parts.push_back(ExtractBlocks(blocks, sectors, offset, end, range));
+    const BlockRange part = co_await replica.device.GetChecksumExecutor().RunWork(
+        sectors.size(), std::bind_front(ExtractBlocks, blocks, sectors, offset, end));
+    std::ranges::copy(part.block_lengths, std::back_inserter(range.block_lengths));
+    std::ranges::copy(part.block_crc32cs, std::back_inserter(range.block_crc32cs));
+    parts.push_back(part.data);
     offset += parts.back().size();
     // Releases the padding, for which no memory is reserved.
     if (sectors.size() > parts.back().size() * 9 / 8 + 4 * kBlockBytes) {

@@ -135,13 +135,20 @@ Task<absl::StatusOr<Message<Response>>> ForwardRequest(ServerContext& server,
   co_return WithFailedDisk(result.status(), next_replica.disk_id());
 }
 
-// Verifies the frame and queues it.
+// The calls for one disk return in the order in which they started. `disk` must outlive the task.
+Task<std::vector<uint32_t>> ComputeFrameChecksums(ServedDisk& disk, uint64_t offset,
+                                                  Buffer payload) {
+  const Semaphore::Permit lock = co_await disk.frame_order_mutex.Acquire();
+  co_return co_await disk.device.GetChecksumExecutor().RunWork(
+      payload.size(), [=] { return ComputeBlockChecksums(offset, payload.GetView()); });
+}
+
+// Queues the frame if it has the `checksums` that were computed from its payload.
 absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
     const ChainPosition& position, const Message<proto::WriteChunkRequest>& request,
-    BufferTicket ticket) {
+    const std::vector<uint32_t>& checksums, BufferTicket ticket) {
   const proto::ChunkGrant& grant = position.grant;
   const uint64_t offset = request.header.offset();
-  const std::vector<uint32_t> checksums = ComputeBlockChecksums(offset, request.payload.GetView());
   if (!std::ranges::equal(checksums, request.header.block_crc32cs())) {
     return absl::DataLossError(
         absl::StrFormat("frame does not match its checksums: chunk_id=%016x offset=%d length=%d",
@@ -159,7 +166,8 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
   return writer;
 }
 
-// Frames are queued in their arrival order, because nothing before QueueFrame() suspends.
+// Frames are queued in their arrival order, because only ComputeFrameChecksums() suspends before
+// that.
 Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
                              Message<proto::WriteChunkRequest> request) {
   const TimePoint start_time = server.runtime.GetTime();
@@ -177,7 +185,9 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   if (!credit)
     ticket = co_await disk.AdmitClientRequest(server, context, std::max(length, kSectorBytes));
   if (!ticket.ok()) co_return WithFailedDisk(ticket.status(), disk_id);
-  const auto writer = QueueFrame(position, request, *std::move(ticket));
+  const std::vector<uint32_t> checksums =
+      co_await ComputeFrameChecksums(disk, offset, request.payload);
+  const auto writer = QueueFrame(position, request, checksums, *std::move(ticket));
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
   const std::optional<uint32_t> prefix_crc32c = (*writer)->FindPrefixCrc32c(offset + length);
 

@@ -1,5 +1,6 @@
 #include <vector>
 
+#include "chunkserver/resource_limits.h"
 #include "chunkserver/testing.h"
 
 namespace rackfs {
@@ -73,6 +74,29 @@ TEST_F(WriteFlowTest, StalledDiskFailsFramesAndCreditRequests) {
     EXPECT_EQ(GetDetail(status, ErrorDetail::kDiskId), third_.disk_id);
   }
   EXPECT_LT(world_.GetTime() - start_time, 1500ms);
+}
+
+TEST_F(WriteFlowTest, FastServerKeepsFramesInOrderAndRejectsADamagedOne) {
+  TestNode& node = DefineNode();
+  node.options.bandwidth.host_bandwidth = node.options.bandwidth.disk_bandwidth = 3'000'000'000;
+  ASSERT_LE(ComputeResourceLimits(node.options).min_offloaded_checksum_bytes, frame_.size());
+  ASSERT_OK(StartNode(node));
+  // Each short frame is verified on the event loop, while a thread verifies the one before it.
+  std::string content;
+  std::vector<Task<absl::StatusOr<Message<proto::WriteChunkResponse>>>> writes;
+  for (int index = 0; index < 20; ++index) {
+    const std::string data = world_.GetRandom().GetBytes(index % 2 == 0 ? frame_.size() : 100);
+    writes.push_back(Call(kWriteChunkMethod, node,
+                          MakeWriteRequest({&node}, 1, content.size(), data),
+                          Buffer::CopyFrom(data)));
+    content += data;
+  }
+  for (const auto& reply : Await(WaitForAll(runtime_, std::move(writes)))) ASSERT_OK(reply);
+
+  const auto request = MakeWriteRequest({&node}, 1, content.size(), frame_.GetView());
+  frame_.data()[frame_.size() - 1] = 1;
+  EXPECT_TRUE(absl::IsDataLoss(Await(Call(kWriteChunkMethod, node, request, frame_)).status()));
+  EXPECT_TRUE(HasContent(node, {1, content}));
 }
 
 TEST_F(WriteFlowTest, HungDisksLeaveTheCreditsToAHealthyOne) {

@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "common/status.h"
+#include "common/units.h"
 #include "paxos/core/membership.h"
 
 namespace rackfs {
@@ -124,6 +125,12 @@ absl::StatusOr<NodeSettings> ParseNodeSettings(const SettingValues& values) {
   SettingsRegistry registry;
   settings.Register(registry);
   for (const auto& [key, text] : values) RETURN_IF_ERROR(registry.SetValue(key, text));
+  if (const uint64_t limit = settings.chunkserver.memory_limit_bytes;
+      limit > 0 && limit < kMinChunkserverMemoryBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("chunkserver.memory_limit: expected 0 or at least %s, got %s",
+                        FormatSize(kMinChunkserverMemoryBytes), FormatSize(limit)));
+  }
   return settings;
 }
 

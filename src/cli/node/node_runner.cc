@@ -146,6 +146,7 @@ ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeS
                                 .use_encryption = config.encryption,
                                 .format_empty_disks = format_empty_disks,
                                 .descriptor_limit = GetDescriptorLimit(),
+                                .machine_memory_bytes = GetMemoryLimitBytes(),
                                 .bandwidth = settings.bandwidth,
                                 .settings = settings.chunkserver};
   for (const Member& master : config.masters) options.master_addresses.push_back(master.address);
