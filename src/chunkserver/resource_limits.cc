@@ -13,6 +13,9 @@ constexpr uint64_t kMinIncomingConnectionCount = 64;
 constexpr uint64_t kMaxIncomingConnectionCount = 8192;
 constexpr uint64_t kMaxOutgoingConnectionCount = 1024;
 
+// Four background streams of a disk can transfer 8 MiB at a time within this.
+constexpr uint64_t kSufficientTransferBudgetBytes = 48 * kMiB;
+
 // The rest of the cap is for the acknowledgements of traffic in the opposite direction, which are
 // up to 2.2% of it, and for retransmissions that no limiter has seen yet.
 constexpr double kUsableCapFraction = 0.965;
@@ -69,7 +72,8 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   // A share of many disks would not hold transfers that amortize a seek. The leader's bandwidth
   // budget leaves most of these buffers unused, since the disks share one link.
   const uint64_t transfer_budget_bytes =
-      std::max(3 * unit_bytes / std::min<uint64_t>(disk_count, 2), kMaxFrameBytes);
+      std::max({3 * unit_bytes / disk_count,
+                std::min(3 * unit_bytes / 2, kSufficientTransferBudgetBytes), kMaxFrameBytes});
   return {.request_bytes = 6 * unit_bytes,
           .write_stream_bytes = 10 * unit_bytes,
           .stripe_bytes = unit_bytes,

@@ -95,6 +95,17 @@ def test_wide_transfers_stay_within_their_memory(cluster, chunk_bytes):
     assert_pipe_round_trip(cluster, 3 * GIB, memory_bytes=GIB)
 
 
+def test_servers_that_compute_checksums_on_threads(cluster, tmp_path):
+    cluster.start_nodes("--racks=3", settings={"disk.bandwidth": "1GB/s",
+                                               "network.host_bandwidth": "1GB/s"})
+    assert_file_round_trip(cluster, tmp_path, 70 * MIB + 1)
+
+
+def test_too_little_server_memory_is_refused(cluster):
+    assert "expected 0 or at least 64MiB, got 1MiB" in cluster.get_error(
+        "cluster", "up", cluster.directory, "--set=chunkserver.memory_limit=1MiB")
+
+
 def test_too_little_memory_is_refused(shared_cluster):
     assert "memory must be at least 128MiB" in shared_cluster.get_error(
         "cat", "--memory=1MiB", "/file")
