@@ -6,6 +6,7 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kSlotsPerByte = 4;
+constexpr size_t kSlotsPerPage = 1 << 18;
 constexpr unsigned kUseMask = 3;
 
 unsigned GetShift(ChunkSlot slot) { return 2 * (slot % kSlotsPerByte); }
@@ -13,16 +14,20 @@ unsigned GetShift(ChunkSlot slot) { return 2 * (slot % kSlotsPerByte); }
 }  // namespace
 
 ChunkClasses::Use ChunkClasses::UseMap::GetUse(ChunkSlot slot) const {
-  if (slot / kSlotsPerByte >= bytes_.size()) return Use::kNone;
-  return static_cast<Use>(bytes_[slot / kSlotsPerByte] >> GetShift(slot) & kUseMask);
+  if (slot / kSlotsPerPage >= pages_.size() || pages_[slot / kSlotsPerPage].empty())
+    return Use::kNone;
+  const uint8_t byte = pages_[slot / kSlotsPerPage][slot % kSlotsPerPage / kSlotsPerByte];
+  return static_cast<Use>(byte >> GetShift(slot) & kUseMask);
 }
 
 void ChunkClasses::UseMap::AddUse(ChunkSlot slot, Use use) {
   const Use old_use = GetUse(slot);
   if (use <= old_use) return;
-  if (slot / kSlotsPerByte >= bytes_.size()) bytes_.resize(slot / kSlotsPerByte + 1);
-  bytes_[slot / kSlotsPerByte] += (static_cast<unsigned>(use) - static_cast<unsigned>(old_use))
-                                  << GetShift(slot);
+  if (slot / kSlotsPerPage >= pages_.size()) pages_.resize(slot / kSlotsPerPage + 1);
+  std::vector<uint8_t>& page = pages_[slot / kSlotsPerPage];
+  page.resize(kSlotsPerPage / kSlotsPerByte);
+  page[slot % kSlotsPerPage / kSlotsPerByte] +=
+      (static_cast<unsigned>(use) - static_cast<unsigned>(old_use)) << GetShift(slot);
 }
 
 TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {

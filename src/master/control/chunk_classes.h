@@ -37,7 +37,8 @@ class ChunkClasses {
     void AddUse(ChunkSlot slot, Use use);
 
    private:
-    std::vector<uint8_t> bytes_;
+    // Pages, so that growth copies nothing. An empty one has no use.
+    std::vector<std::vector<uint8_t>> pages_;
   };
 
   // kCold allows ReduceCopies for the chunk, and kStandard calls for RestoreCopies.

@@ -18,6 +18,7 @@ constexpr size_t kChunksPerStep = 2048;
 constexpr size_t kStripesPerStep = 8;
 constexpr size_t kMaxRemovalCount = 32;
 constexpr size_t kMaxMoveCount = 2048;
+constexpr size_t kMaxVacatedStripeCount = 16384;
 
 // Cold stripes are removed only while fewer chunks than this wait for standard parity.
 constexpr size_t kMaxUnprotectedChunkCount = 4096;
@@ -168,7 +169,8 @@ void ClassSurveyor::ExamineStandardStripe(const Stripe& stripe) {
   }
   if (!has_cold_member) return;
   if (has_other_member && settings_.enable_parity) {
-    vacated_stripe_ids_.insert(stripe.stripe_id);
+    if (vacated_stripe_ids_.size() < kMaxVacatedStripeCount)
+      vacated_stripe_ids_.insert(stripe.stripe_id);
   } else if (std::ranges::all_of(stripe.GetDataChunkIds(), [&](ChunkId chunk_id) {
                return context_.GetChunks().FindChunk(chunk_id)->referenced_bytes == 0 ||
                       ListGoodDisks(context_, chunk_id).size() >= kReplicaCount;

@@ -5,7 +5,6 @@
 
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_placement.h"
-#include "metadata/queries/storage_scan.h"
 
 namespace rackfs {
 namespace {
@@ -17,6 +16,7 @@ constexpr Duration kSlotPollInterval = 200ms;
 constexpr Duration kBusySurveyInterval = 1s;
 // A narrow stripe waits until its team has changed none of its files for this many intervals.
 constexpr int kQuietIntervalCount = 12;
+constexpr Duration kMaxPassDuration = 6h;
 // For this long after `wait-healthy --encoded` has asked, nothing waits for further chunks.
 constexpr Duration kRequestLifetime = 10s;
 
@@ -86,8 +86,8 @@ Task<> ColdEncoder::RunPass(ClassSurvey survey, ColdCode code) {
       }
     }
   }
-  co_await PlanChunks(teams, code);
-  co_await PlanRemainders(teams, code);
+  const bool has_seen_all_files = co_await PlanChunks(teams, code);
+  co_await PlanRemainders(teams, code, has_seen_all_files);
   planned_chunk_ids_.clear();
 }
 
@@ -108,7 +108,7 @@ std::optional<ColdPlan> ColdEncoder::ListOccupants(StripeId stripe_id) const {
   return plan.members.empty() ? std::nullopt : std::optional(std::move(plan));
 }
 
-Task<> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
+Task<bool> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
   const int64_t quiet_ms = ToMilliseconds(kQuietIntervalCount * settings_.parity_interval);
   ScanPacer pacer(context_);
   std::vector<ColdPlan> plans;
@@ -134,13 +134,22 @@ Task<> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
     if (auto plan = team.planner.AddChunk({chunk_id, length, disks}))
       plans.push_back(*std::move(plan));
   };
-  for (metadata::StorageScanner scanner; !scanner.IsFinished() && co_await pacer.EndStep();) {
+  const bool is_continuation = scanner_.has_value();
+  metadata::StorageScanner scanner =
+      std::exchange(scanner_, std::nullopt).value_or(metadata::StorageScanner());
+  const TimePoint end_time = context_.GetTime() + kMaxPassDuration;
+  while (!scanner.IsFinished()) {
+    if (!co_await pacer.EndStep() || context_.GetTime() >= end_time) {
+      scanner_ = scanner;
+      co_return false;
+    }
     scanner.ScanStep(state_.GetTables(), context_.liveness.GetClusterTimeMs(), plan_chunk);
     for (ColdPlan& plan : std::exchange(plans, {})) co_await StartJob(std::move(plan), code);
   }
+  co_return !is_continuation;
 }
 
-Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code) {
+Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_all_files) {
   absl::btree_set<ChunkId> remainder_chunk_ids;
   ScanPacer pacer(context_);
   for (auto& [team_id, team] : teams) {
@@ -150,11 +159,11 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code) {
     remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
     RegroupStripes(remainder.regrouped_stripe_ids);
     for (ColdPlan& plan : remainder.plans) {
-      if (plan.replaced_stripe_id == 0 && team.is_growing) continue;
+      if (plan.replaced_stripe_id == 0 && (team.is_growing || !has_seen_all_files)) continue;
       co_await StartJob(std::move(plan), code);
     }
   }
-  classes_.remainder_chunk_ids = std::move(remainder_chunk_ids);
+  if (has_seen_all_files) classes_.remainder_chunk_ids = std::move(remainder_chunk_ids);
 }
 
 void ColdEncoder::RegroupStripes(std::span<const StripeId> stripe_ids) {
@@ -175,6 +184,18 @@ void ColdEncoder::RegroupStripes(std::span<const StripeId> stripe_ids) {
   if (chunk_ids != classes_.GetRegroupedChunks()) classes_.SetRegroupedChunks(std::move(chunk_ids));
 }
 
+std::optional<uint64_t> ColdEncoder::AdmitParity(const ColdPlan& plan, const ColdCode& code) const {
+  const uint64_t parity_bytes =
+      code.parity_count * std::ranges::max(plan.members, {}, &ColdPlan::Member::length).length;
+  // Earlier stripes free their space only after a backup, and must not fill the cluster until then.
+  const uint64_t waiting_bytes =
+      plan.replaced_stripe_id != 0
+          ? term_.GetParityCensus().GetTotals().held_bytes
+          : classes_.status.bytes_to_reduce() / code.data_count * code.parity_count;
+  if (!throttle_.HasSpace((parity_bytes + waiting_bytes) / kReplicaCount)) return std::nullopt;
+  return parity_bytes / kReplicaCount;
+}
+
 Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
   while (context_.IsActive() && !throttle_.HasFreeSlot())
     co_await context_.Sleep(kSlotPollInterval);
@@ -190,15 +211,10 @@ Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
       co_return;
     }
   }
-  // The unit of the writable space is a byte with three copies.
-  const uint64_t parity_bytes =
-      code.parity_count * std::ranges::max(plan.members, {}, &ColdPlan::Member::length).length /
-      kReplicaCount;
-  const uint64_t held_bytes = term_.GetParityCensus().GetTotals().held_bytes / kReplicaCount;
-  if (!throttle_.HasSpace(parity_bytes + (plan.replaced_stripe_id != 0 ? held_bytes : 0)))
-    co_return;
+  const std::optional<uint64_t> parity_bytes = AdmitParity(plan, code);
+  if (!parity_bytes || code.Describe() != classes_.status.code()) co_return;
   for (const ColdPlan::Member& member : plan.members) running_chunk_ids_.insert(member.chunk_id);
-  jobs_.Spawn(RunJob(std::move(plan), code, throttle_.AddJob(parity_bytes)));
+  jobs_.Spawn(RunJob(std::move(plan), code, throttle_.AddJob(*parity_bytes)));
 }
 
 Task<> ColdEncoder::RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id) {

@@ -8,6 +8,7 @@
 #include "master/control/placement/cold_planner.h"
 #include "master/encoding/class_surveyor.h"
 #include "master/encoding/encoding_throttle.h"
+#include "metadata/queries/storage_scan.h"
 
 namespace rackfs {
 
@@ -41,15 +42,20 @@ class ColdEncoder {
   };
   using Teams = absl::btree_map<TeamId, TeamPlans>;
 
-  // Runs beside the passes, because one of those can take days.
+  // Runs beside the passes, because those wait for encoding jobs.
   Task<> RunSurveys();
   // Returns the code of new stripes, and records it or the reason for its absence for the status.
   std::optional<ColdCode> RefreshCode();
   Task<> RunPass(ClassSurvey survey, ColdCode code);
   // Returns nullopt if the stripe is gone or cannot be replaced now.
   std::optional<ColdPlan> ListOccupants(StripeId stripe_id) const;
-  Task<> PlanChunks(Teams& teams, ColdCode code);
-  Task<> PlanRemainders(Teams& teams, ColdCode code);
+  // Continues the scan for a limited time, so that sparse stripes get their turn during a long
+  // conversion. Returns true if it has seen all files.
+  Task<bool> PlanChunks(Teams& teams, ColdCode code);
+  Task<> PlanRemainders(Teams& teams, ColdCode code, bool has_seen_all_files);
+  // Returns the parity of `plan` in the unit of WritableSpace, or nullopt if it has to wait for
+  // space.
+  std::optional<uint64_t> AdmitParity(const ColdPlan& plan, const ColdCode& code) const;
   void RegroupStripes(std::span<const StripeId> stripe_ids);
   Task<> StartJob(ColdPlan plan, ColdCode code);
   Task<> RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id);
@@ -64,6 +70,8 @@ class ColdEncoder {
   TaskGroup jobs_;
   // The latest survey, until a pass takes it.
   std::optional<ClassSurvey> survey_;
+  // Present between two passes if the first has not reached the end of the files.
+  std::optional<metadata::StorageScanner> scanner_;
   // The members of running jobs, and those in the planners of the current pass.
   absl::btree_set<ChunkId> running_chunk_ids_;
   absl::btree_set<ChunkId> planned_chunk_ids_;
