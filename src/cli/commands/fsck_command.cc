@@ -132,13 +132,13 @@ class FsckReport {
                  {"lost_files", lost_count_},
                  {"affected_files", affected_files_}});
     } else {
+      PrintLine(absl::StrFormat("Parity: %s recoverable, %s without parity",
+                                FormatCount(recoverable_count_, "file"),
+                                FormatSize(bytes_without_parity_)));
       PrintLine(
           absl::StrFormat("Checked %s (%s): %d under-replicated, %d unavailable, %d with lost data",
                           FormatCount(file_count_, "file"), FormatSize(total_bytes_),
                           under_replicated_count_, unavailable_count_, lost_count_));
-      PrintLine(absl::StrFormat("Parity: %s recoverable, %s without parity",
-                                FormatCount(recoverable_count_, "file"),
-                                FormatSize(bytes_without_parity_)));
     }
     if (lost_count_ + unavailable_count_ == 0) return absl::OkStatus();
     if (lost_count_ == 0) {
