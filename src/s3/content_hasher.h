@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <future>
 #include <map>
 #include <memory>
 #include <set>
@@ -9,21 +7,15 @@
 
 #include "rackfs/buffer.h"
 #include "s3/checksums.h"
-
-namespace boost::asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
+#include "s3/md5_workers.h"
 
 namespace rackfs::s3 {
 
 // Computes the MD5 and other digests of a sequence of blocks. MD5 is the slowest step of an upload,
-// so for large content it runs on a thread of its own, at most kMaxPendingBlocks behind the caller.
+// so it runs on Md5Workers.
 class ContentHasher {
  public:
-  static constexpr size_t kMaxPendingBlocks = 4;
-
   explicit ContentHasher(const std::set<Algorithm>& other_algorithms);
-  ~ContentHasher();
 
   void AddBlock(const Buffer& block);
   // Call at most once.
@@ -31,9 +23,7 @@ class ContentHasher {
 
  private:
   std::map<Algorithm, Hasher> other_hashers_;
-  Hasher md5_hasher_{Algorithm::kMd5};
-  std::deque<std::future<void>> pending_blocks_;
-  std::unique_ptr<boost::asio::thread_pool> md5_thread_;
+  const std::shared_ptr<Md5Workers::Stream> md5_stream_ = std::make_shared<Md5Workers::Stream>();
 };
 
 }  // namespace rackfs::s3

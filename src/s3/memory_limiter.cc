@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "common/client_buffer_limits.h"
-#include "s3/content_hasher.h"
 #include "s3/errors.h"
+#include "s3/md5_workers.h"
 #include "s3/payload.h"
 
 namespace rackfs::s3 {
 namespace {
 
-constexpr uint64_t kHashQueueBytes = (ContentHasher::kMaxPendingBlocks + 1) * kPayloadBlockBytes;
+constexpr uint64_t kHashQueueBytes = (Md5Workers::kMaxPendingBlocks + 1) * kPayloadBlockBytes;
 
 uint64_t GetTotalBytes(MemoryDemand demand) {
   return demand.gateway_bytes + std::min(demand.client_bytes, MemoryLimiter::kClientBaseBytes);
