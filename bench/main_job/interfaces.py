@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import http.client
+import io
 import os
 import subprocess
 import time
@@ -95,8 +96,10 @@ class InterfaceTransfers:
             yield make_report("cp to the mount", operation, get_peak_memory_kib(process))
         with self.run_service("mount", "--path", f"/{BUCKET}", mount_point) as process:
             wait_until(path.exists)
-            yield make_report("cat on the mount", self.commands.verify_output(["cat", path]),
-                              get_peak_memory_kib(process))
+            start_time = time.time()
+            with path.open("rb", buffering=0) as file:
+                operation = self.verify_stream(file, start_time)
+            yield make_report("read on the mount", operation, get_peak_memory_kib(process))
 
     def measure_s3(self) -> Iterator[Report]:
         config = tomllib.loads(self.commands.config_path.read_text())
@@ -114,11 +117,32 @@ class InterfaceTransfers:
                 with ThreadPoolExecutor(concurrency, initializer=enter_network_namespace,
                                         initargs=(Path(f"/proc/{process.pid}/ns/net"),)) as pool:
                     operation = self.upload_parts(client, pool, location, part_mib * MIB)
-                yield make_report(f"S3 upload {concurrency}x{part_mib}MiB", operation,
-                                  get_peak_memory_kib(process))
-                url = client.generate_presigned_url("get_object", location)
-                yield make_report("S3 GET", self.commands.verify_output([*curl, "--fail", url]),
-                                  get_peak_memory_kib(process))
+                    yield make_report(f"S3 upload {concurrency}x{part_mib}MiB", operation,
+                                      get_peak_memory_kib(process))
+                    url = client.generate_presigned_url("get_object", location)
+                    yield make_report("S3 GET", pool.submit(self.download_object, url).result(),
+                                      get_peak_memory_kib(process))
+
+    def download_object(self, url: str) -> Operation:
+        start_time = time.time()
+        with contextlib.closing(http.client.HTTPConnection(GATEWAY_ADDRESS)) as connection:
+            connection.request("GET", url.partition(GATEWAY_ADDRESS)[2])
+            response = connection.getresponse()
+            assert response.status == 200, f"GetObject failed: {url=} {response.read()!r}"
+            return self.verify_stream(response, start_time)
+
+    def verify_stream(self, stream: io.RawIOBase | io.BufferedIOBase,
+                      start_time: float) -> Operation:
+        """Reads `stream` in this process, because `curl` and a pipe barely exceed 10 Gbit/s."""
+        content = memoryview(self.source.content)
+        block = bytearray(MIB)
+        offset = 0
+        while byte_count := stream.readinto(block):
+            data = block if byte_count == len(block) else block[:byte_count]
+            assert data == content[offset:offset + byte_count], f"wrong data: {offset=}"
+            offset += byte_count
+        assert offset == len(content), f"short read: expected {len(content)} bytes, got {offset}"
+        return self.commands.end_operation("cat", start_time, exit_status=0)
 
     def upload_parts(self, client: boto3.client, pool: ThreadPoolExecutor,
                      location: dict[str, str], part_bytes: int) -> Operation:

@@ -2,7 +2,8 @@
 // stream has its own client. A write reaches all three disks, and the reads divide among them.
 // With `uploads`, simulates STREAM_COUNT uploads to 40 servers at a fifth of the reference speed.
 // With `store`, they go to 15 servers with spinning disks at the full speed. With `wide-put` or
-// `wide-stream`, each writes a file to 40 such servers, and then reads it.
+// `wide-stream`, each writes a file to 40 such servers, and then reads it. With `wide-parts`, one
+// client writes STREAM_COUNT parts of the file at a time, like the gateway in a multipart upload.
 //
 //   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | MODE] [FILE_MIB]
 
@@ -22,6 +23,7 @@ namespace {
 
 constexpr uint64_t kDiskBytesPerSecond = 150'000'000;
 constexpr Duration kSeekTime = 8ms;
+constexpr uint64_t kPartBytes = 64 * kMiB;
 
 Task<absl::Status> WriteZeros(ClientCore& client, std::string path, uint64_t file_bytes) {
   const Buffer frame = Buffer::AllocateZeroed(kMiB);
@@ -38,6 +40,32 @@ Task<absl::Status> UploadFile(ClientCore& client, std::string path,
   SimulatedExecutor executor(client);
   SimulatedUploadSource source(file);
   co_return (co_await UploadToNewFile({executor}, source, {.path = std::move(path)}, "")).status();
+}
+
+// `parts` must outlive the task.
+Task<absl::Status> WriteRemainingParts(ClientCore& client, uint64_t file_bytes,
+                                       std::vector<ConcatenationSource>& parts) {
+  while (parts.size() * kPartBytes < file_bytes) {
+    const uint64_t part_bytes = std::min(kPartBytes, file_bytes - parts.size() * kPartBytes);
+    const std::string path = absl::StrCat("/part", parts.size());
+    parts.push_back({path});
+    CO_RETURN_IF_ERROR(co_await WriteZeros(client, path, part_bytes));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> UploadParts(ClientNode client, std::string path, size_t stream_count,
+                               uint64_t file_bytes) {
+  std::vector<ConcatenationSource> parts;
+  std::vector<Promise<absl::Status>> results;
+  while (results.size() < stream_count) {
+    results.push_back(StartTask(client.process->GetRuntime(),
+                                WriteRemainingParts(*client.core, file_bytes, parts)));
+  }
+  absl::Status status;
+  for (const auto& result : results) status.Update(*co_await result.TakeValue());
+  CO_RETURN_IF_ERROR(status);
+  co_return (co_await client.core->Concatenate(parts, {.path = std::move(path)})).status();
 }
 
 Task<absl::Status> ReadWholeFile(ClientCore& client, std::string path, uint64_t file_bytes) {
@@ -154,7 +182,10 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64
       100 * max_written_bytes / link_bytes, written_bytes / needed_bytes, failure_count);
 }
 
-void RunWideBenchmark(size_t stream_count, uint64_t seed, bool is_put, uint64_t file_bytes) {
+void RunWideBenchmark(size_t stream_count, uint64_t seed, const std::string& mode,
+                      uint64_t file_bytes) {
+  const bool is_put = mode == "wide-put";
+  const size_t part_stream_count = mode == "wide-parts" ? std::exchange(stream_count, 1) : 0;
   const SimulatedSourceFile file{Buffer::AllocateZeroed(is_put ? file_bytes : 0)};
   SimulatedCluster cluster(seed, {.rack_count = 10,
                                   .chunkservers_per_rack = 4,
@@ -174,7 +205,9 @@ void RunWideBenchmark(size_t stream_count, uint64_t seed, bool is_put, uint64_t 
                            StartTask(client.process->GetRuntime(),
                                      phase == "read" ? ReadWholeFile(*client.core, path, file_bytes)
                                      : is_put        ? UploadFile(*client.core, path, file)
-                                                     : WriteZeros(*client.core, path, file_bytes)));
+                                     : part_stream_count > 0
+                                         ? UploadParts(client, path, part_stream_count, file_bytes)
+                                         : WriteZeros(*client.core, path, file_bytes)));
     }
     RACKFS_CHECK(WaitForStreams(streams) == 0);
     absl::PrintF("%s: %.0f MB/s, ", phase,
@@ -197,7 +230,7 @@ int main(int argument_count, char** arguments) {
   uint64_t file_mib = 64;
   const std::string mode = argument_count > 3 ? arguments[3] : "1";
   const bool is_upload = mode == "uploads" || mode == "store";
-  const bool is_wide = mode == "wide-put" || mode == "wide-stream";
+  const bool is_wide = mode == "wide-put" || mode == "wide-stream" || mode == "wide-parts";
   if (argument_count < 3 || argument_count > 5 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
       !absl::SimpleAtoi(arguments[2], &seed) ||
       (!is_upload && !is_wide && !absl::SimpleAtoi(mode, &team_count)) || team_count == 0 ||
@@ -205,13 +238,13 @@ int main(int argument_count, char** arguments) {
     absl::FPrintF(
         stderr,
         "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store | "
-        "wide-put | wide-stream] [FILE_MIB]\n");
+        "wide-put | wide-stream | wide-parts] [FILE_MIB]\n");
     return 1;
   }
   if (is_upload) {
     rackfs::RunUploadBenchmark(stream_count, seed, mode == "uploads", file_mib * rackfs::kMiB);
   } else if (is_wide) {
-    rackfs::RunWideBenchmark(stream_count, seed, mode == "wide-put", file_mib * rackfs::kMiB);
+    rackfs::RunWideBenchmark(stream_count, seed, mode, file_mib * rackfs::kMiB);
   } else {
     rackfs::RunBenchmark(stream_count, seed, team_count, file_mib * rackfs::kMiB);
   }
