@@ -172,6 +172,9 @@ absl::Status FileSystem::OpenFile(fuse_req_t request, fuse_ino_t inode, fuse_fil
 void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_info& file,
                           const std::optional<ContentState>& state) {
   const uint64_t file_id = nodes_.GetFileId(inode);
+  const uint64_t rollback_count = count_rollbacks_();
+  const std::shared_ptr<PrefetchedFile> prefetched_file =
+      IsWritable(file) ? nullptr : prefetcher_.StartPrefetch(file_id, sizes_.GetOfferedSize(inode));
   const auto handle_result =
       [=, this, file = file](absl::StatusOr<std::shared_ptr<SharedFile>> opened) mutable {
         if (!opened.ok()) {
@@ -179,6 +182,11 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
           return;
         }
         AttachDescriptor(*std::move(opened), file);
+        // After a restore of the masters, a version can name other content.
+        if (Descriptor& descriptor = descriptors_.GetHandle(file);
+            descriptor.initial_rollback_count == rollback_count) {
+          descriptor.prefetched_file = prefetched_file;
+        }
         if (state) sizes_.ObserveState(file_id, *state);
         const auto send_reply = [=, this](const absl::Status& status) {
           if (!status.ok()) ReplyWithError(request, status);
@@ -240,8 +248,16 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
-    ASSIGN_OR_RETURN(
-        parts, descriptor.reads.ReadSequentially(offset, size, state, descriptor.file->has_writer));
+    std::optional<Buffer> prefetched_range;
+    if (state && descriptor.prefetched_file) {
+      prefetched_range = descriptor.prefetched_file->ReadRange(offset, size, *delegation);
+    }
+    if (prefetched_range) {
+      parts->push_back(*std::move(prefetched_range));
+    } else {
+      ASSIGN_OR_RETURN(parts, descriptor.reads.ReadSequentially(offset, size, state,
+                                                                descriptor.file->has_writer));
+    }
   }
   // Without a recall, the kernel would answer the next asynchronous read from an outdated size. A
   // change of the size waits for cached pages, so the read of one must not wait for it.
@@ -375,13 +391,14 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
   return WritePlacement{offset, {.expects_no_data = may_be_append}};
 }
 
-absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const char* data,
+absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const char* /*data*/,
                                    size_t size, off_t offset, fuse_file_info* file) {
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   WriteQueue& writes = descriptor.file->writes;
   const pid_t thread_id = fuse_req_ctx(request)->pid;
   const uint64_t request_id = GetRequestId();
+  Buffer payload = TakeWritePayload();
   RecordAppendFlag(descriptor, file->flags);
   const bool is_append = (file->flags & O_APPEND) != 0;
   const bool may_extend = is_append || sizes_.MayBeAtEnd(inode, offset + size - 1);
@@ -406,7 +423,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
       is_synchronous |= descriptor.may_be_closed;
     }
     RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
-                                 placement.options, {data, size}));
+                                 placement.options, std::move(payload)));
   }
   if (is_synchronous) {
     RETURN_IF_ERROR(FlushWrites(descriptor));

@@ -27,6 +27,7 @@
 #include "fuse/read_cursor.h"
 #include "fuse/replies.h"
 #include "fuse/request_loop.h"
+#include "fuse/small_file_prefetcher.h"
 #include "rackfs/client.h"
 
 namespace rackfs {
@@ -154,6 +155,8 @@ class FileSystem {
     // The count at the last flush that has returned its error to the program.
     std::atomic<uint64_t> reported_failure_count = initial_failure_count;
     ReadCursor reads{client, stream_slots, FileReference::FromId(file->file_id)};
+    // Can be null. Does not change after the reply to the open.
+    std::shared_ptr<PrefetchedFile> prefetched_file{};
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
@@ -294,6 +297,7 @@ class FileSystem {
   const std::shared_ptr<OpenFileTable> open_files_ =
       std::make_shared<OpenFileTable>(client_, sizes_, pages_, tasks_, replies_);
   StreamSlots stream_slots_;
+  SmallFilePrefetcher prefetcher_{client_};
   HandleTable<Descriptor> descriptors_;
   HandleTable<DirectoryCursor> directories_;
   dev_t device_ = 0;

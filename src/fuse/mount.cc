@@ -42,7 +42,7 @@ void RefuseCopy(fuse_req_t request, Parameters... /*parameters*/) {
 }
 
 void ConfigureConnection(void* /*user_data*/, fuse_conn_info* connection) {
-  connection->max_write = kMiB;
+  connection->max_write = kMaxWriteBytes;
   // The kernel clears set-user-ID bits itself. Two defaults must stay: FUSE_CAP_AUTO_INVAL_DATA,
   // because mmap() uses the page cache despite direct I/O, and FUSE_CAP_ASYNC_DIO, without which
   // io_uring fills the rest of a short read by reading the same offset again.

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,7 +13,6 @@
 #include <cerrno>
 #include <condition_variable>
 #include <csignal>
-#include <cstdlib>
 #include <deque>
 #include <system_error>
 #include <thread>
@@ -36,10 +36,21 @@ constexpr size_t kMaxDeferredBytes = size_t{1} << 30;
 constexpr timespec kAdmissionCheckPeriod = {.tv_nsec = 200'000};
 // A signal whose handler runs on another thread does not interrupt the wait of the first one.
 constexpr int kExitCheckPeriodMs = 500;
+constexpr size_t kWriteHeaderBytes = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+// A shorter payload is copied, so that it does not occupy the memory of a full one.
+constexpr size_t kMinUncopiedPayloadBytes = kMaxWriteBytes / 16 * 15;
 
-const fuse_in_header& GetHeader(const void* request) {
-  return *static_cast<const fuse_in_header*>(request);
-}
+struct Request {
+  const fuse_in_header& GetHeader() const {
+    return *reinterpret_cast<const fuse_in_header*>(bytes.data());
+  }
+
+  // Without the payload of a write.
+  std::vector<char> bytes;
+  Buffer payload;
+  // Set if the request is deferred.
+  TimePoint arrival_time;
+};
 
 // The others have no reply, or release locks and other resources.
 bool MayFail(const fuse_in_header& header) {
@@ -54,6 +65,7 @@ class RequestLoop;
 // Set while this thread is the receiver.
 thread_local RequestLoop* receiving_loop = nullptr;
 thread_local uint64_t current_request_id = 0;
+thread_local Buffer current_payload;
 
 class RequestLoop {
  public:
@@ -91,11 +103,6 @@ class RequestLoop {
   }
 
  private:
-  struct DeferredRequest {
-    std::vector<char> bytes;
-    TimePoint arrival_time;
-  };
-
   void TryStartThread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     try {
       threads_.emplace_back(&RequestLoop::RunThread, this);
@@ -111,7 +118,6 @@ class RequestLoop {
     for (const int number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&blocked_signals, number);
     pthread_sigmask(SIG_BLOCK, &blocked_signals, nullptr);
 
-    fuse_buf buffer = {};
     while (AcquireReceiverRole()) {
       receiving_loop = this;
       while (receiving_loop != nullptr && !is_stopping_) {
@@ -120,16 +126,19 @@ class RequestLoop {
           ProcessDeferredRequest();
           continue;
         }
-        const int result = ReceiveRequest(buffer);
-        if (result > 0) {
-          AdmitRequest(buffer);
-        } else if (result != -EAGAIN && result != -EINTR) {
-          // Zero means that the file system is unmounted.
-          RequestStop(-result);
+        Request request;
+        const int error_number = ReceiveRequest(request);
+        if (error_number == ENODEV || fuse_session_exited(session_)) {
+          // ENODEV means that the file system is unmounted.
+          RequestStop(/*error_number=*/0);
+        } else if (error_number == 0) {
+          AdmitRequest(std::move(request));
+        } else if (error_number != EAGAIN && error_number != EINTR && error_number != ENOENT) {
+          // ENOENT means that the request was interrupted.
+          RequestStop(error_number);
         }
       }
     }
-    std::free(buffer.mem);
   }
 
   // Returns false once the loop stops.
@@ -150,15 +159,14 @@ class RequestLoop {
 
   bool CanStartDeferredRequest() {
     if (deferred_requests_.empty() || !CanStartOperation()) return false;
-    return !MayFail(GetHeader(deferred_requests_.front().bytes.data())) ||
-           !admission_.may_have_outage();
+    return !MayFail(deferred_requests_.front().GetHeader()) || !admission_.may_have_outage();
   }
 
-  void AdmitRequest(const fuse_buf& buffer) {
-    const fuse_in_header& header = GetHeader(buffer.mem);
+  void AdmitRequest(Request request) {
+    const fuse_in_header& header = request.GetHeader();
     const auto thread_id = static_cast<pid_t>(header.pid);
     if ((deferred_requests_.empty() && CanStartOperation()) || admission_.is_exempt(thread_id)) {
-      ProcessRequest(buffer);
+      ProcessRequest(std::move(request));
       return;
     }
     if (header.opcode == FUSE_INTERRUPT &&
@@ -169,21 +177,21 @@ class RequestLoop {
       FailRequest(header, "too many writes are waiting");
       return;
     }
-    const char* bytes = static_cast<const char*>(buffer.mem);
-    deferred_requests_.push_back({{bytes, bytes + buffer.size}, TimePoint::clock::now()});
-    deferred_bytes_ += buffer.size;
+    deferred_bytes_ += header.len;
+    request.arrival_time = TimePoint::clock::now();
+    deferred_requests_.push_back(std::move(request));
   }
 
   // Returns false unless `request_id` is a deferred read whose sender has been killed.
   bool FailKilledRead(uint64_t request_id) {
-    const auto request = std::ranges::find(
-        deferred_requests_, request_id,
-        [](const DeferredRequest& entry) { return GetHeader(entry.bytes.data()).unique; });
+    const auto request =
+        std::ranges::find(deferred_requests_, request_id,
+                          [](const Request& entry) { return entry.GetHeader().unique; });
     if (request == deferred_requests_.end()) return false;
-    const fuse_in_header& header = GetHeader(request->bytes.data());
+    const fuse_in_header& header = request->GetHeader();
     if (header.opcode != FUSE_READ || !HasFatalSignal(static_cast<pid_t>(header.pid))) return false;
     SendErrorReply(fuse_session_fd(session_), request_id, EINTR);
-    deferred_bytes_ -= request->bytes.size();
+    deferred_bytes_ -= header.len;
     deferred_requests_.erase(request);
     return true;
   }
@@ -194,13 +202,13 @@ class RequestLoop {
         std::min(TimePoint::clock::now() - admission_.timeout, admission_.get_failure_time());
     for (auto request = deferred_requests_.begin();
          request != deferred_requests_.end() && request->arrival_time <= end_time;) {
-      const fuse_in_header& header = GetHeader(request->bytes.data());
+      const fuse_in_header& header = request->GetHeader();
       if (!MayFail(header)) {
         ++request;
         continue;
       }
       FailRequest(header, "the request has waited for the timeout");
-      deferred_bytes_ -= request->bytes.size();
+      deferred_bytes_ -= header.len;
       request = deferred_requests_.erase(request);
     }
   }
@@ -216,24 +224,47 @@ class RequestLoop {
   }
 
   void ProcessDeferredRequest() {
-    std::vector<char> bytes = std::move(deferred_requests_.front().bytes);
+    Request request = std::move(deferred_requests_.front());
     deferred_requests_.pop_front();
-    deferred_bytes_ -= bytes.size();
-    const fuse_buf buffer = {.size = bytes.size(), .mem = bytes.data()};
-    ProcessRequest(buffer);
+    deferred_bytes_ -= request.GetHeader().len;
+    ProcessRequest(std::move(request));
   }
 
-  void ProcessRequest(const fuse_buf& buffer) {
-    current_request_id = GetHeader(buffer.mem).unique;
+  void ProcessRequest(Request request) {
+    current_request_id = request.GetHeader().unique;
+    current_payload = std::move(request.payload);
+    const fuse_buf buffer = {.size = request.bytes.size(), .mem = request.bytes.data()};
     fuse_session_process_buf(session_, &buffer);
   }
 
-  // Has the result of fuse_session_receive_buf().
-  int ReceiveRequest(fuse_buf& buffer) {
-    int result = -EAGAIN;
+  // Returns zero or an errno. Does not block.
+  int ReadRequest(Request& request) {
+    if (receive_buffer_.empty()) receive_buffer_ = Buffer::Allocate(kMaxWriteBytes);
+    std::array<char, kWriteHeaderBytes> head;
+    const std::array<iovec, 2> parts = {
+        {{head.data(), head.size()}, {receive_buffer_.data(), receive_buffer_.size()}}};
+    const ssize_t result = readv(fuse_session_fd(session_), parts.data(), parts.size());
+    if (result < 0) return errno;
+    const auto size = static_cast<size_t>(result);
+    if (size < sizeof(fuse_in_header)) return EIO;
+    request.bytes.assign(head.data(), head.data() + std::min(size, head.size()));
+    const std::string_view tail = receive_buffer_.GetView().substr(0, size - request.bytes.size());
+    if (request.GetHeader().opcode != FUSE_WRITE) {
+      request.bytes.insert(request.bytes.end(), tail.begin(), tail.end());
+    } else if (tail.size() < kMinUncopiedPayloadBytes) {
+      request.payload = Buffer::CopyFrom(tail);
+    } else {
+      request.payload = std::exchange(receive_buffer_, {}).Slice(0, tail.size());
+    }
+    return 0;
+  }
+
+  // Has the result of ReadRequest().
+  int ReceiveRequest(Request& request) {
+    int result = EAGAIN;
     const auto try_receiving = [&] {
-      result = fuse_session_receive_buf(session_, &buffer);
-      return result != -EAGAIN;
+      result = ReadRequest(request);
+      return result != EAGAIN;
     };
     polling_.WaitForWork(kNoDeadline, try_receiving, [&] {
       std::array<pollfd, 2> requests = {{{.fd = fuse_session_fd(session_), .events = POLLIN},
@@ -257,7 +288,8 @@ class RequestLoop {
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
   // These belong to the receiver.
   AdaptivePolling polling_;
-  std::deque<DeferredRequest> deferred_requests_;
+  Buffer receive_buffer_;
+  std::deque<Request> deferred_requests_;
   size_t deferred_bytes_ = 0;
 
   Mutex mutex_;
@@ -279,6 +311,8 @@ absl::Status ServeRequests(fuse_session* session, RequestAdmission admission) {
 }
 
 uint64_t GetRequestId() { return current_request_id; }
+
+Buffer TakeWritePayload() { return std::exchange(current_payload, {}); }
 
 void ReleaseReceiverRole() {
   if (RequestLoop* loop = std::exchange(receiving_loop, nullptr)) loop->OfferReceiverRole();

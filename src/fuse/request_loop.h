@@ -9,7 +9,9 @@
 #include <absl/status/status.h>
 
 #include "common/clock.h"
+#include "common/constants.h"
 #include "common/mutex.h"
+#include "rackfs/buffer.h"
 #include "rackfs/future.h"
 
 // One thread at a time, the receiver, reads FUSE requests and runs their operations. It polls while
@@ -18,6 +20,9 @@
 // journal/mount-request-path.md.
 
 namespace rackfs {
+
+// The session must negotiate this limit for the payload of a write.
+inline constexpr size_t kMaxWriteBytes = kMiB;
 
 // Requests are deferred, in order, while all threads are blocked or `has_capacity` is false.
 struct RequestAdmission {
@@ -41,6 +46,10 @@ absl::Status ServeRequests(fuse_session* session, RequestAdmission admission);
 
 // Returns the id that the kernel has given to the request whose operation this thread runs.
 uint64_t GetRequestId();
+
+// Returns the bytes of the write whose operation this thread runs. The loop receives them
+// separately, which saves a copy, so the pointer that libfuse passes to the operation is invalid.
+Buffer TakeWritePayload();
 
 // Lets another thread receive requests. Has no effect unless the calling thread is the receiver.
 void ReleaseReceiverRole();

@@ -47,12 +47,12 @@ FileReference WriteQueue::GetReference() const {
 }
 
 absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> offset,
-                               WriteAtOptions options, std::string_view bytes) {
+                               WriteAtOptions options, Buffer bytes) {
   const BlockingLock lock(mutex_);
   RETURN_IF_ERROR(GetFailureSince(failure_count));
   may_have_runs_ = true;
   const bool is_mapped = write_through_.IsEnabled();
-  RecordResult(AddWrite(offset, options, bytes, is_mapped));
+  RecordResult(AddWrite(offset, options, std::move(bytes), is_mapped));
   if (is_mapped) DrainLocked();
   return GetFailureSince(failure_count);
 }
@@ -81,7 +81,7 @@ void WriteQueue::DrainLocked() {
 }
 
 absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
-                                  std::string_view bytes, bool is_mapped) {
+                                  Buffer bytes, bool is_mapped) {
   const auto is_continued = [&](const Run& run) { return run.IsContinuedBy(offset, options); };
   RETURN_IF_ERROR(CompleteRuns([&](const Run& run) {
     return !is_continued(run) && run.HasConflict(offset, bytes.size(), options);
@@ -105,8 +105,8 @@ absl::Status WriteQueue::AddWrite(std::optional<uint64_t> offset, WriteAtOptions
   if (!is_mapped) sizes_.AddPendingWrite(file_.file_id, offset, bytes.size());
   if (offset) run.end_offset = *offset + bytes.size();
   run.has_recent_write = true;
-  run.buffered_writes.push_back(Buffer::CopyFrom(bytes));
   run.buffered_bytes += bytes.size();
+  run.buffered_writes.push_back(std::move(bytes));
   if (run.writer && run.buffered_bytes >= kSequentialBatchBytes) return SubmitBuffer(run);
 
   size_t byte_count = 0;

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <list>
 #include <optional>
-#include <string_view>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -46,7 +45,7 @@ class WriteQueue {
 
   // Without `offset`, the bytes go atomically to the end that the file has when they are committed.
   absl::Status Write(uint64_t failure_count, std::optional<uint64_t> offset, WriteAtOptions options,
-                     std::string_view bytes);
+                     Buffer bytes);
 
   // Returns OK if every write since the descriptor was opened is acknowledged.
   absl::Status Flush(uint64_t failure_count);
@@ -80,9 +79,8 @@ class WriteQueue {
   };
 
   // Pass the result of these four to RecordResult().
-  absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options,
-                        std::string_view bytes, bool is_mapped)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options, Buffer bytes,
+                        bool is_mapped) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CompleteRuns(absl::FunctionRef<bool(const Run&)> is_selected)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status SubmitBuffers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

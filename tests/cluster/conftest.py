@@ -161,3 +161,11 @@ def other_mount(shared_cluster, directory, tmp_path, mount_options):
     with run_mount(shared_cluster, tmp_path / "other", "--path", directory,
                    *mount_options) as mount_point:
         yield mount_point
+
+
+@pytest.fixture
+def exclusive_mount(memory_cluster, tmp_path):
+    """The only client of `memory_cluster`, so that the counters contain no other traffic."""
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with run_mount(memory_cluster, tmp_path / "mount") as mount_point:
+        yield mount_point

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from mounts import get_errno, open_descriptor, run_abortable_mount, run_mount
+from mounts import UNPREFETCHED_CONTENT, get_errno, open_descriptor, run_abortable_mount, run_mount
 
 pytestmark = pytest.mark.known_bug
 
@@ -20,7 +20,7 @@ pytestmark = pytest.mark.known_bug
 def test_queued_call_fails_after_one_timeout(memory_cluster, tmp_path):
     call_count, timeout_seconds = 200, 3
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    memory_cluster.write_file("/file", b"content")
+    memory_cluster.write_file("/file", UNPREFETCHED_CONTENT)
 
     def measure_call(descriptor):
         start_time = time.monotonic()

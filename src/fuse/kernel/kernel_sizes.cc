@@ -184,6 +184,11 @@ struct stat KernelSizes::RepeatAttributes(uint64_t node_id) {
   return node.attributes;
 }
 
+uint64_t KernelSizes::GetOfferedSize(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  return nodes_[node_id].attributes.st_size;
+}
+
 bool KernelSizes::OfferCurrentSize(Node& node) {
   const File* const file = FindFile(node.attributes.st_ino);
   if (file != nullptr) {

@@ -90,6 +90,8 @@ class KernelSizes {
   struct stat OfferExactAttributes(uint64_t node_id, const FileInfo& file);
   // Returns the attributes of the last reply with the current size, for the reply to a probe.
   struct stat RepeatAttributes(uint64_t node_id);
+  // Returns the size in the last reply, which can be outdated or extended.
+  uint64_t GetOfferedSize(uint64_t node_id);
 
   // The request of an lseek(), which returns the size that the kernel has after the reply, even if
   // it discards that reply.

@@ -11,14 +11,6 @@ from monitoring import get_metrics
 from mounts import get_errno, open_descriptor, run_mount
 
 
-@pytest.fixture
-def exclusive_mount(memory_cluster, tmp_path):
-    """The only client of `memory_cluster`, so that the counters contain no other traffic."""
-    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    with run_mount(memory_cluster, tmp_path / "mount") as mount_point:
-        yield mount_point
-
-
 def read_series(cluster, role, series):
     return [get_metrics(node.http_address).get(series, 0) for node in cluster.get_nodes(role=role)]
 

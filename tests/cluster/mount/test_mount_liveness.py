@@ -15,8 +15,8 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
-from mounts import (allow_mmap, open_descriptor, pause_process, run_abortable_mount, run_mount,
-                    start_blocking_call)
+from mounts import (UNPREFETCHED_CONTENT, allow_mmap, open_descriptor, pause_process,
+                    run_abortable_mount, run_mount, start_blocking_call)
 from test_mount_coherence import get_kernel_size
 from test_mount_races import repeat_call
 
@@ -103,7 +103,7 @@ def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path):
     with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h", "--allow-mmap") as mount,
           contextlib.ExitStack() as stack):
         def start_program(name):
-            memory_cluster.write_file(f"/{name}", b"content")
+            memory_cluster.write_file(f"/{name}", UNPREFETCHED_CONTENT)
             program = stack.enter_context(subprocess.Popen(
                 [sys.executable, "-c", handler + MAPPING_PROGRAM, mount / name],
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE))
@@ -119,7 +119,7 @@ def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path):
             killed.kill()
             assert killed.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
         assert interrupted.wait(PROGRAM_TIMEOUT_SECONDS) == 0
-        assert (mount / "killed").read_bytes() == b"content"
+        assert (mount / "killed").read_bytes() == UNPREFETCHED_CONTENT
 
 
 def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_path):

@@ -1,0 +1,66 @@
+# Throughput of the mount and the S3 gateway
+
+## Problem
+
+On 40 reference servers, the library wrote 650 MB/s and read 1,009. The mount reached 495 and 803, and the gateway 611 for a multipart upload and 733 for one GET.
+Sixteen parallel PUTs on eight cores had half the rate of MinIO. Both interfaces already use the library's streams, so the causes had to be in the steps around them.
+
+Unless stated, the figures here are for diagnosis: they come from a 32-core Xeon with a load average of 30 to 50, where rates varied by a factor of four and CPU times by a tenth.
+
+## Writes to the mount
+
+The kernel sends the next `WRITE` of a program only after the reply, so every step of a request is serial. In a profile of `cp`, the mount's largest item was its own copy out of libfuse's receive
+buffer (19%), before the kernel's copy into that buffer (9%, and 7% for pinning pages one by one).
+
+| Option | Result |
+|---|---|
+| Keep the receive buffer as the payload | Not built. With its header it takes 65 units of the buffer pool, so an 8 MiB segment holds seven, and a window takes 14% more memory than its limit |
+| libfuse's `write_buf` with `splice` | Not built. It needs a pipe above `fs.pipe-max-size` for each thread |
+| **`readv` into a header and a pooled buffer of 1 MiB** | The median `write` of 1 MiB took 481, 382 and 364 µs, against 668, 552 and 472 in alternating runs |
+
+## Reads: the benchmark was a limit
+
+The benchmark read the mount with `cat` and the gateway with `curl`, through a pipe into Python, whereas it verifies the library's bytes in the reading process. Without any rackfs:
+
+| MB/s, three runs | Through a program and a pipe | Read by Python into one buffer |
+|---|---|---|
+| A file on tmpfs | 1,766, 2,080, 1,685 | 3,330, 4,124, 3,310 |
+| A server that sends from memory | 1,340, 1,238, 1,223 | 2,825, 2,330, 2,246 |
+
+A consumer that barely exceeds the link's 1,196 MB/s cannot catch up after the start of a stream or a late piece. The benchmark now reads both directly, and still compares every byte. **Its figures for these two reads are therefore not comparable with earlier ones**,
+and a program that is as slow as `curl` with a pipe gains nothing. The mount itself spends 0.5 s/GiB on a read without TLS: 23% to receive, 21% in the kernel's copy to the reader and 9% on CRCs. No copy is left to remove.
+
+## Multipart uploads
+
+`spinning_disk_benchmark STREAMS SEED wide-parts 2800` **simulates** the gateway's writes, in parts of 64 MiB. MB/s of three or four seeds:
+
+| Concurrent parts | As it is | The first four chains of a stream are divided among the streams |
+|---|---|---|
+| 4 | 644 to 653 | 645 to 653 |
+| 8 | 721 to 767 | 721 to 767 |
+| 11 | 855 to 874 | 816 to 861 |
+| 16 | 732 to 852 | 701 to 801 |
+
+My guess that 16 parts open too many chains was wrong: fewer chains were slower. The limit is that a part is acknowledged only when it is durable, so its chains drain before its
+successor starts, and that 16 chains cannot have disjoint disks among 40. A single stream reaches 835 to 960 in this simulation. Ten parts of 8 MiB, the default of the AWS CLI, reach 503 to 506, and 64 parts of 16 MiB 908 to 918:
+the client's concurrency times its part size is the window, which the gateway cannot raise.
+
+## MD5
+
+Without TLS, MD5 took 72% of the gateway's CPU time for 16 parallel PUTs of 10 MB. It is serial within a message, but 16 messages fit into the lanes of AVX-512. Debian 12 has no library for that.
+
+| MB/s for each message, in CPU time, three runs | |
+|---|---|
+| OpenSSL 3.0 | 537, 560, 549 |
+| `Md5State`, one message | 555, 569, 573 |
+| Two lanes | 446, 444, 452 |
+| Sixteen lanes | 414, 428, 402 |
+
+A lane is a fifth slower than a thread of its own, so streams share lanes only once a quarter of the cores are hashing. The pool also replaces the start of a thread for each upload.
+
+| Gateway's CPU s/GB for those PUTs, alternating | Before | After |
+|---|---|---|
+| Eight cores | 2.50 to 2.80 | 1.38 to 1.77 |
+| 32 cores, where eight threads rarely share | 2.53 to 2.85 | 2.38 to 2.65 |
+
+The servers took 2.5 to 3.3 s/GB in either case. Processors without AVX-512 keep one message for each thread; eight lanes of AVX2, which has no rotation, were not tried.
