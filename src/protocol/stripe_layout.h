@@ -23,7 +23,7 @@ inline uint64_t ClipToMember(const proto::ChunkSummary& member, uint64_t offset,
 
 // Returns the limit of ComputeStripeRequest.length. `layout` must have parity.
 inline uint64_t GetMaxRangeBytes(const proto::StripeLayout& layout) {
-  return kMaxFrameBytes / layout.parity_count();
+  return 4 * kMaxFrameBytes / std::max(layout.parity_count(), 8U);
 }
 
 }  // namespace rackfs

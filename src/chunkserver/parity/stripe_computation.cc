@@ -36,13 +36,7 @@ class StripeComputation {
     }
     co_await ComputeSlices();
     CO_RETURN_IF_ERROR(status_);
-    for (size_t index = 0; index < parity_.size(); ++index) {
-      CO_RETURN_IF_ERROR(server_.fence.CheckStamp(request_.stamp()));
-      const auto& member = request_.stripe().members(static_cast<int>(data_count_ + index));
-      CO_RETURN_IF_ERROR(co_await AppendInBackground(disk_, member.chunk().chunk_id(),
-                                                     request_.offset(), parity_[index],
-                                                     /*buffer_permit=*/nullptr, deadline_));
-    }
+    if (request_.stores_parity()) CO_RETURN_IF_ERROR(co_await StoreParity());
     // Consecutive requests must not exceed the rate either.
     co_await reader_.WaitUntilIdle();
     co_return CombineChecksums();
@@ -62,6 +56,20 @@ class StripeComputation {
     if (!permit) co_return absl::DeadlineExceededError("deadline passed before the encoding");
     for (Buffer& buffer : parity_) buffer = Buffer::Allocate(request_.length());
     co_return permit;
+  }
+
+  // The appends run together, so that they can share a sync.
+  Task<absl::Status> StoreParity() {
+    CO_RETURN_IF_ERROR(server_.fence.CheckStamp(request_.stamp()));
+    std::vector<Task<absl::Status>> appends;
+    for (size_t index = 0; index < parity_.size(); ++index) {
+      const auto& member = request_.stripe().members(static_cast<int>(data_count_ + index));
+      appends.push_back(AppendInBackground(disk_, member.chunk().chunk_id(), request_.offset(),
+                                           parity_[index], /*buffer_permit=*/nullptr, deadline_));
+    }
+    for (const absl::Status& status : co_await WaitForAll(server_.runtime, std::move(appends)))
+      status_.Update(status);
+    co_return status_;
   }
 
   Task<> ComputeSlices() {

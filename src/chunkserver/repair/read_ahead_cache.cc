@@ -9,6 +9,9 @@
 namespace rackfs {
 namespace {
 
+// New streams may exceed the memory of a disk by this part, until the others have smaller windows.
+constexpr uint64_t kExcessDivisor = 3;
+
 // Returns the part of `blocks` within [start, end), which are relative to its data.
 BlockRange SliceBlocks(const BlockRange& blocks, uint64_t start, uint64_t end) {
   end = std::min(end, blocks.data.size());
@@ -58,11 +61,14 @@ Task<BlockRange> ReadAheadCache::ReadPrefix(ServedDisk& disk, std::shared_ptr<Re
     PrefetchWindows(read, *window);
     if (!window->blocks) co_await window->loaded.Wait(deadline);
     if (!window->blocks) break;
+    // A later read has released that part meanwhile.
+    if (offset < window->offset) continue;
     const absl::StatusOr<BlockRange>& blocks = *window->blocks;
     BlockRange range;
     if (blocks.ok()) {
       range = SliceBlocks(*blocks, offset - window->offset, offset + length - window->offset);
     }
+    if (!range.data.empty()) window->consumed_end = offset + range.data.size();
     if (range.data.size() < length || offset + length == window->end) windows_.remove(window);
     // Otherwise a damaged block before `offset` has ended the window, and a new one skips it.
     if (!range.data.empty() || !blocks.ok() || offset == window->offset + blocks->data.size()) {
@@ -97,6 +103,15 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::StartStream(const Read& 
     bytes =
         std::max(std::min(options_.initial_read_count * read.length, bytes / 8), 2 * read.length);
   }
+  bytes = ChooseWindowBytes(read, bytes);
+  const uint64_t used_bytes = ReclaimBytes(read.disk, bytes);
+  if (used_bytes + bytes > options_.bytes_per_disk) {
+    // With a seek for each read, the queue of the disk would grow and keep the other windows
+    // allocated.
+    const uint64_t max_bytes = options_.bytes_per_disk + options_.bytes_per_disk / kExcessDivisor;
+    bytes = std::min({bytes, options_.initial_read_count * read.length,
+                      max_bytes - std::min(max_bytes, used_bytes)});
+  }
   return AddWindow(read, read.offset, read.offset, bytes);
 }
 
@@ -108,25 +123,49 @@ void ReadAheadCache::PrefetchWindows(const Read& read, const Window& current) {
   const uint64_t prefetch_end = std::min(read.offset + distance, read.replica->length);
   for (uint64_t end = current.end; end < prefetch_end;) {
     std::shared_ptr<Window> next = FindWindow(read, end);
-    if (!next)
-      next = AddWindow(read, current.stream_offset, end, 2 * (end - current.stream_offset));
+    if (!next) {
+      const uint64_t bytes = ChooseWindowBytes(read, 2 * (end - current.stream_offset));
+      if (ReclaimBytes(read.disk, bytes) + bytes > options_.bytes_per_disk) return;
+      next = AddWindow(read, current.stream_offset, end, bytes);
+    }
     end = next->end;
   }
 }
 
-std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& read,
-                                                                  uint64_t stream_offset,
-                                                                  uint64_t offset,
-                                                                  uint64_t max_bytes) {
+uint64_t ReadAheadCache::ReclaimBytes(const ServedDisk& disk, uint64_t required_bytes) {
+  uint64_t used_bytes = 0;
+  for (const std::shared_ptr<Window>& window : windows_) {
+    if (window->disk == &disk) used_bytes += std::max(window->end - window->offset, kBlockBytes);
+  }
+  for (const std::shared_ptr<Window>& window : windows_) {
+    if (used_bytes + required_bytes <= options_.bytes_per_disk) break;
+    // The rest is copied, so the gain must be a considerable part of it.
+    if (window->disk != &disk || window->consumed_end + kBlockBytes > window->end ||
+        window->consumed_end < window->offset + (window->end - window->offset) / 4) {
+      continue;
+    }
+    const uint64_t consumed_bytes = window->consumed_end - window->offset;
+    window->blocks = SliceBlocks(window->blocks->value(), consumed_bytes, UINT64_MAX);
+    window->offset = window->consumed_end;
+    used_bytes -= consumed_bytes;
+  }
+  return used_bytes;
+}
+
+uint64_t ReadAheadCache::ChooseWindowBytes(const Read& read, uint64_t max_bytes) const {
   absl::flat_hash_set<const ReplicaFile*> replicas = {read.replica.get()};
   for (const std::shared_ptr<Window>& window : windows_) {
     if (window->disk == &read.disk) replicas.insert(window->replica.lock().get());
   }
-  const uint64_t bytes =
-      std::max(kBlockBytes / read.size_ratio,
-               std::min({max_bytes, options_.max_read_count * read.length,
-                         read.disk.device.GetTransferBytes() / read.size_ratio,
-                         ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
+  return std::max(kBlockBytes / read.size_ratio,
+                  std::min({max_bytes, options_.max_read_count * read.length,
+                            read.disk.device.GetTransferBytes() / read.size_ratio,
+                            ComputeStreamBufferBytes(options_.bytes_per_disk, replicas.size())}));
+}
+
+std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& read,
+                                                                  uint64_t stream_offset,
+                                                                  uint64_t offset, uint64_t bytes) {
   const uint64_t end =
       FindTransferEnd(read.replica->index, offset,
                       std::min(offset + std::max<uint64_t>(bytes / read.length, 1) * read.length,
@@ -140,18 +179,8 @@ std::shared_ptr<ReadAheadCache::Window> ReadAheadCache::AddWindow(const Read& re
 }
 
 Task<> ReadAheadCache::LoadWindow(Read read, std::shared_ptr<Window> window) {
-  const uint64_t length = window->end - window->offset;
-  Semaphore& budget = buffer_budgets_
-                          .try_emplace(&read.disk, runtime_, options_.bytes_per_disk,
-                                       QueueWaitMetric("read_ahead_buffer"))
-                          .first->second;
-  window->buffer_permit = co_await budget.Acquire(std::max(length, kBlockBytes), read.deadline);
-  if (window->buffer_permit) {
-    window->blocks = co_await ReadBlocks(*read.replica, window->offset, length,
-                                         {IoPriority::kRepair, read.deadline});
-  } else {
-    window->blocks = absl::DeadlineExceededError("deadline passed before the disk read");
-  }
+  window->blocks = co_await ReadBlocks(*read.replica, window->offset, window->end - window->offset,
+                                       {IoPriority::kRepair, read.deadline});
   window->last_use_time = runtime_.GetTime();
   window->loaded.NotifyAll();
 }

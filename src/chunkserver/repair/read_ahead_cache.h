@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -13,6 +12,9 @@ namespace rackfs {
 // Turns the small, paced reads of repair and compaction into disk transfers that amortize a seek.
 // A sequential stream's next transfer starts before the current one is consumed, so that its link
 // does not idle while the disk is busy. journal/background-transfers.md has the measurements.
+//
+// No read waits for memory, because the streams of two stripes could then wait for each other. A
+// window shrinks instead, down to the range of the read, which its caller has accounted for.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class ReadAheadCache {
@@ -25,7 +27,8 @@ class ReadAheadCache {
     uint64_t initial_read_count = 16;
     // Bounds the time for which a slow stream holds the buffer of a window.
     uint64_t max_read_count = 128;
-    Duration idle_timeout = 1s;
+    // The streams of a stripe advance together, so each pauses while another waits for its disk.
+    Duration idle_timeout = 5s;
   };
 
   ReadAheadCache(Runtime& runtime, Options options) : runtime_(runtime), options_(options) {}
@@ -51,9 +54,10 @@ class ReadAheadCache {
     uint64_t end;
     ConditionVariable loaded;
     TimePoint last_use_time;
-    Semaphore::Permit buffer_permit;
     // The intact prefix. Unset until the transfer has ended.
     std::optional<absl::StatusOr<BlockRange>> blocks;
+    // The end of the latest read that the window has served.
+    uint64_t consumed_end = 0;
   };
 
   struct Read {
@@ -70,14 +74,17 @@ class ReadAheadCache {
   std::shared_ptr<Window> FindWindow(const Read& read, uint64_t offset);
   std::shared_ptr<Window> StartStream(const Read& read);
   void PrefetchWindows(const Read& read, const Window& current);
-  // The size is `max_bytes` or the stream's share of the memory, in multiples of `read.length`.
+  // Releases the consumed parts of windows until `required_bytes` are free. Returns the used bytes.
+  uint64_t ReclaimBytes(const ServedDisk& disk, uint64_t required_bytes);
+  // Returns `max_bytes` or the stream's share of the memory.
+  uint64_t ChooseWindowBytes(const Read& read, uint64_t max_bytes) const;
+  // The size is a positive multiple of `read.length`.
   std::shared_ptr<Window> AddWindow(const Read& read, uint64_t stream_offset, uint64_t offset,
-                                    uint64_t max_bytes);
+                                    uint64_t bytes);
   Task<> LoadWindow(Read read, std::shared_ptr<Window> window);
 
   Runtime& runtime_;
   const Options options_;
-  std::map<const ServedDisk*, Semaphore> buffer_budgets_;
   std::list<std::shared_ptr<Window>> windows_;
 };
 

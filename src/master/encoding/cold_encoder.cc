@@ -214,7 +214,8 @@ Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
   const std::optional<uint64_t> parity_bytes = AdmitParity(plan, code);
   if (!parity_bytes || code.Describe() != classes_.status.code()) co_return;
   for (const ColdPlan::Member& member : plan.members) running_chunk_ids_.insert(member.chunk_id);
-  jobs_.Spawn(RunJob(std::move(plan), code, throttle_.AddJob(*parity_bytes)));
+  const EncodingThrottle::JobId job_id = throttle_.AddJob(*parity_bytes, plan.members.size());
+  jobs_.Spawn(RunJob(std::move(plan), code, job_id));
 }
 
 Task<> ColdEncoder::RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id) {

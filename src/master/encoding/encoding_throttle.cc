@@ -18,6 +18,8 @@ constexpr double kIdleJobsPerServer = 1;
 constexpr double kBusyJobsPerServer = 1.0 / 16;
 // Each job sends about one request a second through the leader.
 constexpr size_t kMaxJobCount = 1024;
+// The streams of a disk share its read-ahead memory. With more, it would mostly seek.
+constexpr size_t kMaxInputsPerDisk = 32;
 
 struct ClusterCapacity {
   size_t server_count = 0;
@@ -50,14 +52,17 @@ ClusterCapacity ComputeCapacity(const LeaderContext& context) {
 
 }  // namespace
 
-EncodingThrottle::JobId EncodingThrottle::AddJob(uint64_t parity_bytes) {
-  jobs_[next_job_id_] = parity_bytes;
+EncodingThrottle::JobId EncodingThrottle::AddJob(uint64_t parity_bytes, size_t input_count) {
+  jobs_[next_job_id_] = {parity_bytes, input_count};
+  input_count_ += input_count;
   pending_parity_bytes_ += parity_bytes;
   return next_job_id_++;
 }
 
 void EncodingThrottle::RemoveJob(JobId job_id) {
-  pending_parity_bytes_ -= jobs_.extract(job_id).mapped();
+  const Job job = jobs_.extract(job_id).mapped();
+  pending_parity_bytes_ -= job.parity_bytes;
+  input_count_ -= job.input_count;
 }
 
 bool EncodingThrottle::HasSpace(uint64_t byte_count) const {
@@ -67,7 +72,9 @@ bool EncodingThrottle::HasSpace(uint64_t byte_count) const {
 
 bool EncodingThrottle::HasFreeSlot() {
   RefreshLimit();
-  return jobs_.size() < job_limit_ && GetPolicyFraction() > 0;
+  return jobs_.size() < job_limit_ &&
+         input_count_ < kMaxInputsPerDisk * term_.GetContext().GetCatalog().GetDiskCount() &&
+         GetPolicyFraction() > 0;
 }
 
 double EncodingThrottle::GetRateFraction(JobId job_id) {

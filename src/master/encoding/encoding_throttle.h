@@ -25,8 +25,9 @@ class EncodingThrottle {
   EncodingThrottle(LeaderTerm& term, std::function<bool()> is_rebuild_waiting)
       : term_(term), is_rebuild_waiting_(std::move(is_rebuild_waiting)) {}
 
-  // `parity_bytes` is in the unit of WritableSpace, and counts until RemoveJob().
-  JobId AddJob(uint64_t parity_bytes);
+  // `parity_bytes` is in the unit of WritableSpace, and counts until RemoveJob(). The job reads
+  // `input_count` members at a time.
+  JobId AddJob(uint64_t parity_bytes, size_t input_count);
   void RemoveJob(JobId job_id);
 
   // True if `byte_count` and the parity of the running jobs fit into their share of the space.
@@ -42,15 +43,21 @@ class EncodingThrottle {
   double GetRateFraction(JobId job_id);
 
  private:
+  struct Job {
+    uint64_t parity_bytes = 0;
+    size_t input_count = 0;
+  };
+
   double GetPolicyFraction() const;
   // Updates `job_limit_` unless it is recent.
   void RefreshLimit();
 
   LeaderTerm& term_;
   const std::function<bool()> is_rebuild_waiting_;
-  // The parity bytes of each job, and their sum.
-  absl::btree_map<JobId, uint64_t> jobs_;
+  absl::btree_map<JobId, Job> jobs_;
+  // The sums over `jobs_`.
   uint64_t pending_parity_bytes_ = 0;
+  size_t input_count_ = 0;
   absl::btree_multiset<ServerIndex> computing_servers_;
   JobId next_job_id_ = 0;
   // The moving average of the share of the cluster's bandwidth that clients use.

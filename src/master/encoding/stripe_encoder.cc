@@ -189,7 +189,8 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
       ++merge_debt_;
     }
   }
-  jobs_.Spawn(RunJob(std::move(plan), throttle_.AddJob(parity_bytes)));
+  const EncodingThrottle::JobId job_id = throttle_.AddJob(parity_bytes, plan.members.size());
+  jobs_.Spawn(RunJob(std::move(plan), job_id));
 }
 
 Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
