@@ -31,7 +31,8 @@ void ChunkClasses::UseMap::AddUse(ChunkSlot slot, Use use) {
 }
 
 TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {
-  if (regrouped_chunk_ids_.contains(chunk_id)) return TargetClass::kStandard;
+  if (regrouped_chunk_ids_.contains(chunk_id) || endangered_chunk_ids_.contains(chunk_id))
+    return TargetClass::kStandard;
   const Use use = uses_.GetUse(GetChunkSlot(chunk_id));
   if (use == Use::kStandard) return TargetClass::kStandard;
   return use == Use::kCold ? TargetClass::kCold : TargetClass::kUnchanged;
@@ -44,6 +45,11 @@ void ChunkClasses::SetUses(UseMap uses) {
 
 void ChunkClasses::SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids) {
   regrouped_chunk_ids_ = std::move(chunk_ids);
+  ++version_;
+}
+
+void ChunkClasses::SetEndangeredChunks(absl::btree_set<ChunkId> chunk_ids) {
+  endangered_chunk_ids_ = std::move(chunk_ids);
   ++version_;
 }
 

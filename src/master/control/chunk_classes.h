@@ -52,6 +52,9 @@ class ChunkClasses {
   void SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids);
   const absl::btree_set<ChunkId>& GetRegroupedChunks() const { return regrouped_chunk_ids_; }
 
+  // The chunks are to have three copies, because their stripes have lost too many members.
+  void SetEndangeredChunks(absl::btree_set<ChunkId> chunk_ids);
+
   // What ClusterStatus.cold reports, apart from `scan_age_ms`.
   proto::ColdStatus status;
   // The start of the survey from which its counts are.
@@ -66,6 +69,7 @@ class ChunkClasses {
  private:
   UseMap uses_;
   absl::btree_set<ChunkId> regrouped_chunk_ids_;
+  absl::btree_set<ChunkId> endangered_chunk_ids_;
   uint64_t version_ = 0;
 };
 

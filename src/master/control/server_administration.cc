@@ -7,11 +7,13 @@
 
 #include "common/crc32c.h"
 #include "master/control/drain_diagnosis.h"
+#include "master/control/placement/cold_code.h"
 
 namespace rackfs {
 namespace {
 
 constexpr size_t kDeletionsPerStep = 1024;
+constexpr size_t kStripesPerStep = 4096;
 constexpr uint64_t kMaxMaintenanceMs = uint64_t{366} * 24 * 60 * 60 * 1000;
 
 // A new leader must hear the servers and repeat the verifications that a finished drain relied on.
@@ -88,6 +90,37 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
   return absl::FailedPreconditionError(absl::StrFormat(
       "the drain would leave too few racks: target=%s remaining_racks=%d required_racks=%d", target,
       racks.size(), kStandardRedundancy.GetCopyCount()));
+}
+
+// Fails if a cold stripe fits the cluster only with `disks`. The arguments must outlive the call.
+Task<absl::Status> CheckColdStripesFit(LeaderContext& context,
+                                       const absl::btree_set<DiskIndex>& disks,
+                                       const std::string& target) {
+  if (context.GetState().GetStripes().GetCommittedColdCount() == 0) co_return absl::OkStatus();
+  const ColdTopology before(context.GetCatalog());
+  const ColdTopology after(context.GetCatalog(), [&](DiskIndex disk) {
+    // A drain only acknowledges the loss of a dead disk.
+    return disks.contains(disk) && context.GetServers().IsDiskAvailable(disk);
+  });
+  size_t stripe_count = 0;
+  for (size_t index = 0; index < context.GetState().GetStripes().GetShards().GetPageCount();
+       ++index) {
+    for (const auto& [stripe_id, stripe] :
+         context.GetState().GetStripes().GetShards().GetPage(index)) {
+      ++stripe_count;
+      if (!stripe.IsCold() || after.FitsStripe(stripe) || !before.FitsStripe(stripe)) continue;
+      co_return absl::FailedPreconditionError(absl::StrFormat(
+          "the drain would leave too few servers for the cold stripes; add servers, or return the "
+          "cold directories to the standard class: target=%s member_count=%d "
+          "max_members_per_rack=%d max_members_per_zone=%d",
+          target, stripe.chunk_ids.size(), stripe.max_members_per_rack,
+          stripe.max_members_per_zone));
+    }
+    if (stripe_count < kStripesPerStep) continue;
+    stripe_count = 0;
+    if (!co_await context.EndStep()) break;
+  }
+  co_return context.CheckActive();
 }
 
 // Adds to `response` the replicas of `disk` that the chunk table does not list, but that may be
@@ -220,6 +253,7 @@ Task<absl::StatusOr<proto::DrainResponse>> DrainTarget(LeaderContext& context,
         request.target()));
   } else {
     if (is_draining) {
+      CO_RETURN_IF_ERROR(co_await CheckColdStripesFit(context, disks, request.target()));
       CO_RETURN_IF_ERROR(CheckRemainingRacks(context.GetServers(), disks, request.target()));
     }
     CO_RETURN_IF_ERROR((co_await context.Propose(std::move(command))).status());

@@ -19,6 +19,7 @@ constexpr size_t kStripesPerStep = 8;
 constexpr size_t kMaxRemovalCount = 32;
 constexpr size_t kMaxMoveCount = 2048;
 constexpr size_t kMaxVacatedStripeCount = 16384;
+constexpr size_t kMaxEndangeredChunkCount = 1 << 20;
 
 // Cold stripes are removed only while fewer chunks than this wait for standard parity.
 constexpr size_t kMaxUnprotectedChunkCount = 4096;
@@ -71,6 +72,7 @@ Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
     term_.GetEncodingState().is_pass_requested = true;
   }
   classes_.vacated_stripe_ids = std::move(vacated_stripe_ids_);
+  classes_.SetEndangeredChunks(std::move(endangered_chunk_ids_));
   // The other fields belong to other components.
   proto::ColdStatus& status = classes_.status;
   status.set_stripes(status_.stripes());
@@ -179,9 +181,23 @@ void ClassSurveyor::ExamineStandardStripe(const Stripe& stripe) {
   }
 }
 
+bool ClassSurveyor::RecordEndangeredMembers(const Stripe& stripe) {
+  const auto is_lost = [&](ChunkId id) {
+    return term_.GetTracker().GetLostChunkIds().contains(id);
+  };
+  if (std::ranges::count_if(stripe.chunk_ids, is_lost) <= stripe.parity_count) return false;
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+    if (endangered_chunk_ids_.size() < kMaxEndangeredChunkCount &&
+        !ListGoodDisks(context_, chunk_id).empty())
+      endangered_chunk_ids_.insert(chunk_id);
+  }
+  return true;
+}
+
 void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
   const ChunkTable& chunks = context_.GetChunks();
   status_.set_stripes(status_.stripes() + 1);
+  const bool is_undecodable = RecordEndangeredMembers(stripe);
   size_t referenced_count = 0;
   size_t occupied_count = 0;
   uint64_t restored_bytes = 0;
@@ -220,6 +236,10 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
     }
     return;
   }
+  if (is_undecodable) {
+    status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
+    return;
+  }
   if (unreduced_bytes > 0) RequestMoves(stripe);
   if (code_) MeasureSpace(stripe, occupied_count, team_id);
 }
@@ -235,11 +255,9 @@ void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, Te
                          static_cast<double>(wasted_bytes) / static_cast<double>(stored_bytes),
                          wasted_bytes, occupied_count < stripe.GetDataChunkIds().size()};
   TeamSpace& space = team_spaces_[team_id];
-  // The other members cannot rebuild that many, as after a restore of the masters.
-  const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
-                                  stripe.stripe_id) > stripe.parity_count;
   const bool predates_zones = stripe.max_members_per_zone == 0 && code_->max_members_per_zone != 0;
-  if (is_undecodable || predates_zones || GetVacancyAge(context_, stripe) >= kReplacementAge) {
+  if (!topology_.FitsStripe(stripe) || predates_zones ||
+      GetVacancyAge(context_, stripe) >= kReplacementAge) {
     sparse.has_vacancy = true;
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
     std::vector<SparseStripe>& selected_stripes = survey_.sparse_stripes[team_id];

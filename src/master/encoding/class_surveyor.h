@@ -64,6 +64,7 @@ class ClassSurveyor {
         state_(state),
         settings_(settings),
         pacer_(context_),
+        topology_(context_.GetCatalog()),
         removals_(context_.runtime) {}
 
   // Call it once. `code` is absent while no stripes are created. The result is incomplete if the
@@ -86,6 +87,8 @@ class ClassSurveyor {
   Task<> ExamineStripes();
   void ExamineStandardStripe(const Stripe& stripe);
   void ExamineColdStripe(const Stripe& stripe);
+  // Records the members that are left, and returns true, if too few are for decoding.
+  bool RecordEndangeredMembers(const Stripe& stripe);
   void MeasureSpace(const Stripe& stripe, size_t occupied_count, TeamId team_id);
   void RequestMoves(const Stripe& stripe);
   void SelectSparseStripes();
@@ -97,12 +100,14 @@ class ClassSurveyor {
   const MetadataState& state_;
   const MasterSettings& settings_;
   ScanPacer pacer_;
+  const ColdTopology topology_;
   TaskGroup removals_;
   std::optional<ColdCode> code_;
   ClassSurvey survey_;
   proto::ColdStatus status_;
   absl::btree_map<TeamId, TeamSpace> team_spaces_;
   absl::btree_set<StripeId> vacated_stripe_ids_;
+  absl::btree_set<ChunkId> endangered_chunk_ids_;
   // The chunks that have lost their parity through this survey.
   size_t released_chunk_count_ = 0;
 };

@@ -187,6 +187,34 @@ TEST_F(ColdEncodingTest, KeepsTheLimitOfAZone) {
   EXPECT_TRUE(WaitForLayouts());
 }
 
+TEST_F(ColdEncodingTest, DrainMustLeaveRoomForTheStripes) {
+  StartCluster(12);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStripes());
+  ASSERT_OK(Drain("rack0"));
+  GetWorld().RunFor(5s);
+  EXPECT_OK(Drain("chunkserver1-0"));
+  GetWorld().RunFor(5s);
+  EXPECT_TRUE(absl::IsFailedPrecondition(Drain("chunkserver1-1").status()));
+  ASSERT_OK(SetRule("/data", ""));
+  ASSERT_TRUE(WaitForColdStripes());
+  EXPECT_OK(Drain("chunkserver1-1"));
+}
+
+TEST_F(ColdEncodingTest, StripeThatNoLongerFitsTheRacksIsEncodedAgain) {
+  options_.master.control.dead_replica_retention = 10s;
+  StartCluster(12);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStripes());
+  CutPower(SelectNodes("chunkserver8-"));
+  CutPower(SelectNodes("chunkserver9-"));
+  GetWorld().RunFor(3min);
+  ASSERT_TRUE(WaitForColdStripes());
+  EXPECT_EQ(FindColdStripe(ListChunkIds().front())->max_members_per_rack, 3);
+  EXPECT_TRUE(WaitForLayouts());
+  ExpectContent();
+}
+
 TEST_F(ColdEncodingTest, RefusesColdIfNoCodeFits) {
   options_.rack_count = 4;
   StartCluster(1);

@@ -4,7 +4,6 @@
 #include <array>
 #include <tuple>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
@@ -26,54 +25,7 @@ constexpr size_t kPlainParityCount = 6;
 constexpr size_t kDiskChoiceCount = 3;
 constexpr size_t kMaxSampleCount = 64;
 
-// The number of servers in each rack of each zone.
-class Topology {
- public:
-  explicit Topology(const DiskCatalog& catalog) {
-    absl::flat_hash_set<ServerIndex> servers;
-    for (const DiskView& disk : catalog.GetDisks()) {
-      if (disk.condition == DiskCondition::kExpired || disk.is_draining ||
-          !servers.insert(disk.server).second) {
-        continue;
-      }
-      if (zones_[disk.GetDomain().GetZoneKey()][disk.rack]++ == 0) ++rack_count_;
-      has_named_zone_ |= disk.zone.has_value();
-    }
-    server_count_ = servers.size();
-  }
-
-  size_t GetServerCount() const { return server_count_; }
-  size_t GetRackCount() const { return rack_count_; }
-  size_t GetZoneCount() const { return zones_.size(); }
-  bool HasZones() const { return has_named_zone_ && zones_.size() > 1; }
-
-  // Returns the members that fit after the loss of the rack that costs the most of them.
-  size_t CountPositions(size_t rack_limit, size_t zone_limit) const {
-    if (zone_limit == 0) zone_limit = SIZE_MAX;
-    size_t position_count = 0;
-    size_t max_loss = 0;
-    for (const auto& [zone, racks] : zones_) {
-      size_t zone_count = 0;
-      size_t largest_count = 0;
-      for (const auto& [rack, server_count] : racks) {
-        zone_count += std::min(server_count, rack_limit);
-        largest_count = std::max(largest_count, std::min(server_count, rack_limit));
-      }
-      position_count += std::min(zone_count, zone_limit);
-      max_loss = std::max(max_loss, std::min(zone_count, zone_limit) -
-                                        std::min(zone_count - largest_count, zone_limit));
-    }
-    return position_count - max_loss;
-  }
-
- private:
-  absl::btree_map<uint64_t, absl::btree_map<RackIndex, size_t>> zones_;
-  size_t server_count_ = 0;
-  size_t rack_count_ = 0;
-  bool has_named_zone_ = false;
-};
-
-absl::Status DescribeShortage(const Topology& topology) {
+absl::Status DescribeShortage(const ColdTopology& topology) {
   const std::string found = absl::StrFormat("the cluster has %d servers in %d racks",
                                             topology.GetServerCount(), topology.GetRackCount());
   if (topology.HasZones()) {
@@ -89,6 +41,47 @@ absl::Status DescribeShortage(const Topology& topology) {
 }
 
 }  // namespace
+
+ColdTopology::ColdTopology(const DiskCatalog& catalog,
+                           absl::FunctionRef<bool(DiskIndex)> is_excluded) {
+  absl::flat_hash_set<ServerIndex> servers;
+  for (DiskIndex index = 0; index < catalog.GetDiskCount(); ++index) {
+    const DiskView& disk = catalog.GetDisk(index);
+    if (disk.condition == DiskCondition::kExpired || disk.is_draining || is_excluded(index) ||
+        !servers.insert(disk.server).second) {
+      continue;
+    }
+    if (zones_[disk.GetDomain().GetZoneKey()][disk.rack]++ == 0) ++rack_count_;
+    has_named_zone_ |= disk.zone.has_value();
+  }
+  server_count_ = servers.size();
+}
+
+size_t ColdTopology::CountPositions(size_t rack_limit, size_t zone_limit, bool spares_rack) const {
+  if (zone_limit == 0) zone_limit = SIZE_MAX;
+  size_t position_count = 0;
+  size_t max_loss = 0;
+  for (const auto& [zone, racks] : zones_) {
+    size_t zone_count = 0;
+    size_t largest_count = 0;
+    for (const auto& [rack, server_count] : racks) {
+      zone_count += std::min(server_count, rack_limit);
+      largest_count = std::max(largest_count, std::min(server_count, rack_limit));
+    }
+    position_count += std::min(zone_count, zone_limit);
+    max_loss = std::max(max_loss, std::min(zone_count, zone_limit) -
+                                      std::min(zone_count - largest_count, zone_limit));
+  }
+  return position_count - (spares_rack ? max_loss : 0);
+}
+
+bool ColdTopology::FitsStripe(const Stripe& stripe) const {
+  const auto [entry, is_new] =
+      position_counts_.try_emplace({stripe.max_members_per_rack, stripe.max_members_per_zone});
+  if (is_new)
+    entry->second = CountPositions(entry->first.first, entry->first.second, /*spares_rack=*/false);
+  return entry->second >= stripe.chunk_ids.size();
+}
 
 std::string ColdCode::Describe() const {
   return absl::StrFormat(
@@ -106,7 +99,7 @@ proto::StripeCode ColdCode::Encode() const {
 }
 
 absl::StatusOr<ColdCode> ChooseColdCode(const DiskCatalog& catalog) {
-  const Topology topology(catalog);
+  const ColdTopology topology(catalog);
   for (const auto& [min_rack_count, data_count, parity_count] : kCodeFamilies) {
     if (topology.GetRackCount() < min_rack_count ||
         (min_rack_count == 0 && parity_count > kPlainParityCount && !topology.HasZones())) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
@@ -28,10 +29,36 @@ struct ColdCode {
   size_t max_members_per_zone = 0;
 };
 
+// The servers that can hold members of cold stripes, by zone and rack. Dead disks count until they
+// expire, so that an outage does not weaken the stripes that are created during it.
+class ColdTopology {
+ public:
+  explicit ColdTopology(
+      const DiskCatalog& catalog,
+      absl::FunctionRef<bool(DiskIndex)> is_excluded = [](DiskIndex) { return false; });
+
+  size_t GetServerCount() const { return server_count_; }
+  size_t GetRackCount() const { return rack_count_; }
+  size_t GetZoneCount() const { return zones_.size(); }
+  bool HasZones() const { return has_named_zone_ && zones_.size() > 1; }
+
+  // Returns the members that fit on distinct servers, with `spares_rack` after the loss of the rack
+  // that costs the most of them. A `zone_limit` of zero means no limit.
+  size_t CountPositions(size_t rack_limit, size_t zone_limit, bool spares_rack = true) const;
+  bool FitsStripe(const Stripe& stripe) const;
+
+ private:
+  absl::btree_map<uint64_t, absl::btree_map<RackIndex, size_t>> zones_;
+  size_t server_count_ = 0;
+  size_t rack_count_ = 0;
+  bool has_named_zone_ = false;
+  // Of FitsStripe(), by the two limits.
+  mutable absl::btree_map<std::pair<size_t, size_t>, size_t> position_counts_;
+};
+
 // Returns the most compact code that survives a rack or zone and kColdSpareCount more servers, and
 // whose stripes still fit on distinct servers after the loss of any rack. Otherwise returns
-// FailedPrecondition, with a message that tells the operator what is missing. Dead disks count
-// until they expire, so that an outage does not weaken the stripes that are created during it.
+// FailedPrecondition, with a message that tells the operator what is missing.
 absl::StatusOr<ColdCode> ChooseColdCode(const DiskCatalog& catalog);
 
 // Adds `parity_count` members on writable disks to `layout`, and returns those disks. It prefers
