@@ -1,15 +1,20 @@
 """Reads, repair and reports of encoded chunks that have lost all their replicas."""
 
 import json
+import os
 import shutil
 import signal
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from local_cluster import MIB, generate_bytes, wait_until
 from monitoring import get_metrics
+from test_backup_data import kill_follower, recover_masters
 
 SETTINGS = {"liveness.dead_timeout": "5s", "liveness.mass_silence_fraction": "50%"}
 
@@ -156,6 +161,8 @@ def test_data_of_three_servers_gets_wide_stripes_after_a_growth(cluster):
     assert parity["overhead_bytes"] <= 0.1 * parity["bytes_with_parity"]
     # One move leads to only 18 other server sets, so some members need two.
     assert parity["tolerated_server_failures"] == 3
+    # By their overhead, the chunks are in one stripe.
+    assert len({get_copyset(extent) for _, extent in list_extents(cluster, ["/file"])}) == 24
 
 
 def test_purge_frees_most_space_after_a_shrink_below_the_size_for_parity(cluster):
@@ -190,3 +197,56 @@ def test_undecodable_stripe_of_purged_files_blocks_no_drain(cluster):
     wait_until(lambda: get_chunk_counts(cluster)["under_replicated"] == 0)
     for rack in destroyed_racks:
         cluster.run_command("drain", rack, "--timeout=10s")
+
+
+def test_recovered_masters_decode_the_stripes_of_their_state(cluster):
+    contents = write_encoded_files(cluster, file_count=4, file_bytes=6 * MIB)
+    cluster.run_command("wait-healthy", "--for=1s")
+    survivor = kill_follower(cluster)
+    # The lost history has a vacant member and a later file.
+    cluster.run_command("rm", "--purge", "/file3")
+    cluster.write_file("/later", generate_bytes(6 * MIB, 9))
+
+    recover_masters(cluster, survivor)
+
+    assert cluster.list_names("/") == [path[1:] for path in contents]
+    wait_until(lambda: cluster.get_report("status")["parity"].get("bytes_with_parity")
+               == sum(map(len, contents.values())))
+    copyset = get_copyset(cluster.get_report("locate", "/file3")[0])
+    destroy_servers(cluster, copyset)
+    for path, content in contents.items():
+        assert cluster.read_file(path) == content
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == len(copyset))
+    wait_until(lambda: cluster.find_underreplicated_chunks(contents) == [], 120)
+
+
+@pytest.mark.root
+def test_purge_frees_the_members_of_stripes_on_a_nearly_full_cluster(cluster, create_file_system):
+    file_systems = [create_file_system(cluster.directory / f"rack{number}", 128 * MIB)
+                    for number in range(1, 9)]
+    cluster.start_nodes("--racks=8", "--chunkservers-per-rack=1", "--masters=3",
+                        "--chunk-size=1MiB", settings={"gc.deletion_delay": "1s"})
+    contents = {f"/file{index}": generate_bytes(MIB, index) for index in range(24)}
+    for path, content in contents.items():
+        cluster.write_file(path, content)
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=4m")
+    # No stripe can be replaced, so only its removal frees a member.
+    cluster.run_command("background", "--set=rebalance=0%")
+    [extent] = cluster.get_report("locate", "/file0")
+
+    def count_replicas():
+        return sum(len(list(file_system.mount_point.glob(f"**/replicas/{extent['chunk_id']}*")))
+                   for file_system in file_systems)
+
+    cluster.run_command("rm", "--purge", "/file0")
+    time.sleep(3)
+    assert count_replicas() == 3
+    for file_system in file_systems:
+        with open(file_system.mount_point / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0,
+                               shutil.disk_usage(file_system.mount_point).free - 6 * MIB)
+
+    wait_until(lambda: count_replicas() == 0, 10)
+    del contents["/file0"]
+    for path, content in contents.items():
+        assert cluster.read_file(path) == content

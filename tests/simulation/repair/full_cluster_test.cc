@@ -9,7 +9,6 @@ class ReturningRackTest : public ControlTest {
   void RepairRack(uint64_t used_percent) {
     options_.rack_count = 8;
     options_.chunkservers_per_rack = 1;
-    options_.master.enable_parity = false;
     options_.master.control.deletion_delay = 15min;
     StartCluster(160);
     for (const ServerNode* node : SelectNodes()) {
@@ -34,6 +33,8 @@ TEST_F(ReturningRackTest, ClusterThatRepairHasFilledAcceptsWritesSoonAfterTheRet
 }
 
 TEST_F(ReturningRackTest, SurplusReplicasKeepTheirDelayOnDisksWithSpace) {
+  // Encoding would add and remove replicas in the time that the test observes.
+  options_.master.enable_parity = false;
   RepairRack(/*used_percent=*/50);
   StartNodes(SelectNodes("chunkserver7-"));
   const std::set<std::string> expected_replicas = ListReplicas(SelectNodes());

@@ -47,9 +47,11 @@ TEST_F(RepeatedFaultTest, RackThatIsUpMostOfTheTimeIsDrained) {
 }
 
 TEST_F(RepeatedFaultTest, RareOutagesCauseNoCopy) {
-  // The outages outlast parity.interval, and parity would add replicas.
-  options_.master.enable_parity = false;
   StartCluster(8);
+  ASSERT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.parity().bytes_with_parity() == 8 * kMiB; }, 10min));
+  // The encoder then deletes its temporary replica.
+  GetWorld().RunFor(10s);
   const std::set<std::string> replicas = ListReplicas(SelectNodes());
   RunOutages(SelectNodes("chunkserver0-"), 6, 8s, 80s);
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);

@@ -35,43 +35,59 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
         })) {
       continue;
     }
-    const auto request_move = [&](StripeSpread target) {
+    const auto request_move = [&](StripeSpread target, bool allows_two_moves = false) {
       return std::ranges::any_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
-        return RequestMove(*stripe, chunk_id, target);
+        return RequestMove(*stripe, chunk_id, target, allows_two_moves);
       });
     };
     // If many members share one server set, the free sets can be two moves away.
     if (!request_move(target_spread)) {
       if (spread == StripeSpread::kNone) request_move(StripeSpread::kDecodableServerSets);
-      if (spread == StripeSpread::kDecodableServerSets) ++pass_settled_count_;
+      if (spread == StripeSpread::kDecodableServerSets &&
+          !request_move(StripeSpread::kDistinctServerSets) &&
+          !request_move(StripeSpread::kDistinctServerSets, /*allows_two_moves=*/true)) {
+        ++pass_settled_count_;
+      }
     }
     if (!co_await context_.EndSlice()) break;
   }
 }
 
-bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target) {
+bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target,
+                                 bool allows_two_moves) {
+  DiskList disks;
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id))
+    disks.push_back(DiskIndex{replica.disk_index});
+  const std::optional<ReplicaMove> move =
+      FindMove(spreads_.GetOccupancy(stripe, chunk_id), disks, target, allows_two_moves);
+  if (move) tracker_.RequestMove(chunk_id, *move);
+  return move.has_value();
+}
+
+std::optional<ReplicaMove> StripeSpreader::FindMove(const StripeOccupancy& occupancy,
+                                                    const DiskList& disks, StripeSpread target,
+                                                    bool allows_two_moves) const {
   const DiskCatalog& catalog = context_.GetCatalog();
-  const StripeOccupancy occupancy = spreads_.GetOccupancy(stripe, chunk_id);
-  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
-  for (const Replica& replica : replicas) {
-    const DiskIndex source = replica.disk_index;
-    DiskList kept_disks;
-    for (const Replica& other : replicas) {
-      if (other.disk_index != source) kept_disks.push_back(DiskIndex{other.disk_index});
-    }
+  for (const DiskIndex source : disks) {
+    DiskList kept_disks = disks;
+    kept_disks.erase(std::ranges::find(kept_disks, source));
     const ServerSet kept_servers = GetServerSet(catalog, kept_disks);
-    const auto has_target_spread = [&](DiskIndex disk) {
-      return occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).server) >= target;
+    const auto get_spread = [&](DiskIndex disk) {
+      return occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).server);
     };
-    if (has_target_spread(source)) continue;
+    const StripeSpread spread = get_spread(source);
+    if (spread >= target) continue;
     for (const DiskIndex destination : placement_.FindSubstituteCandidates(kept_disks)) {
-      if (has_target_spread(destination) && catalog.KeepsZones(kept_disks, source, destination)) {
-        tracker_.RequestMove(chunk_id, {source, destination});
-        return true;
-      }
+      if (!catalog.KeepsZones(kept_disks, source, destination)) continue;
+      if (get_spread(destination) >= target) return ReplicaMove{source, destination};
+      if (!allows_two_moves || get_spread(destination) < spread) continue;
+      DiskList moved_disks = kept_disks;
+      moved_disks.push_back(destination);
+      if (FindMove(occupancy, moved_disks, target, /*allows_two_moves=*/false))
+        return ReplicaMove{source, destination};
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace rackfs

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "master/control/placement/placement_policy.h"
 #include "master/control/placement/stripe_spread_tracker.h"
 #include "master/control/repair/redundancy_tracker.h"
@@ -21,8 +23,13 @@ class StripeSpreader {
   size_t GetSettledCount() const { return settled_count_; }
 
  private:
-  // Returns true if it has requested a move of the member.
-  bool RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target);
+  // Returns true if it has requested a move of the member. With `allows_two_moves`, that move may
+  // only prepare the one that reaches `target`.
+  bool RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target,
+                   bool allows_two_moves);
+  // Returns a move of one of `disks`, which conflicts with `target`, for the member of `occupancy`.
+  std::optional<ReplicaMove> FindMove(const StripeOccupancy& occupancy, const DiskList& disks,
+                                      StripeSpread target, bool allows_two_moves) const;
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;
