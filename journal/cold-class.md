@@ -46,6 +46,8 @@ A draft also regrouped narrow stripes without vacancies. It could loop: without 
 
 Copies stay until the next backup, so an unlimited encoder would fill a nearly full cluster with parity, which is when its owner wants the cold class. The parity of unreduced stripes is therefore limited to an eighth of the writable space.
 
+Replacements in a completely full cluster were to use the disks' reserve, as compaction does. But the default reserve is 256 MiB, of which compaction may take half, and the encoder stages six parity members of that size. It is not built.
+
 ## Rate
 
 Simulated on ten racks of three servers, with bandwidths and chunks scaled down, and the results scaled up. The small chunks distort read-ahead, so only the order is meaningful.

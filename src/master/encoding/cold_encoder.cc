@@ -155,7 +155,8 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_al
   for (auto& [team_id, team] : teams) {
     if (!co_await pacer.EndStep()) co_return;
     if (team.is_blocked) continue;
-    ColdPlanner::Remainder remainder = team.planner.TakeRemainder();
+    ColdPlanner::Remainder remainder =
+        team.planner.TakeRemainder(/*allows_regrouping=*/!term_.GetWritableSpace().is_nearly_full);
     remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
     RegroupStripes(remainder.regrouped_stripe_ids);
     for (ColdPlan& plan : remainder.plans) {

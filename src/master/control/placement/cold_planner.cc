@@ -67,15 +67,17 @@ std::optional<ColdPlan> ColdPlanner::AddChunk(const ColdPlan::Member& member) {
   return plan;
 }
 
-ColdPlanner::Remainder ColdPlanner::TakeRemainder() {
+ColdPlanner::Remainder ColdPlanner::TakeRemainder(bool allows_regrouping) {
   Remainder remainder = {.regrouped_stripe_ids = std::exchange(unfit_stripe_ids_, {})};
   std::vector<Group> sparse_groups;
   std::vector<ColdPlan::Member> leftovers;
   for (Group& group : std::exchange(groups_, {})) {
     if (!group.layout) {
       leftovers.insert(leftovers.end(), group.plan.members.begin(), group.plan.members.end());
-    } else if (group.is_required) {
+    } else if (group.is_required && allows_regrouping) {
       sparse_groups.push_back(std::move(group));
+    } else if (group.is_required) {
+      remainder.plans.push_back(std::move(group.plan));
     }
   }
   PlanSparseStripes(std::move(sparse_groups), remainder);

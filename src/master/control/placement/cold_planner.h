@@ -48,8 +48,8 @@ class ColdPlanner {
   // `member` has three copies. Returns a plan if that has become full.
   std::optional<ColdPlan> AddChunk(const ColdPlan::Member& member);
 
-  // Removes all incomplete groups.
-  Remainder TakeRemainder();
+  // Removes all incomplete groups. Without `allows_regrouping`, sparse stripes are only narrowed.
+  Remainder TakeRemainder(bool allows_regrouping = true);
 
  private:
   struct Group {

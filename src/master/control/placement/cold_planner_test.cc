@@ -80,6 +80,14 @@ TEST_F(ColdPlannerTest, RegroupsTheEmptiestStripeIntoTheOthers) {
   EXPECT_THAT(remainder.plans, IsEmpty());
 }
 
+TEST_F(ColdPlannerTest, NarrowsEveryStripeWithoutSpaceForCopies) {
+  AddSparseStripe(1, 8);
+  AddSparseStripe(2, 2);
+  const ColdPlanner::Remainder remainder = planner_.TakeRemainder(/*allows_regrouping=*/false);
+  EXPECT_THAT(remainder.regrouped_stripe_ids, IsEmpty());
+  EXPECT_THAT(remainder.plans, SizeIs(2));
+}
+
 TEST_F(ColdPlannerTest, LoneSparseStripeIsNarrowedUnlessCopiesAreCheaper) {
   AddSparseStripe(1, 4);
   EXPECT_THAT(planner_.TakeRemainder().plans, SizeIs(1));
