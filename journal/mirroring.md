@@ -107,3 +107,20 @@ These are a diagnosis, not a result: other work kept the load near 110 on 32 cor
 | `put -r --update` of 300,000 unchanged files | 0.43, 0.37, 0.42 | `rsync -a`: 1.31, 1.14, 1.19 |
 
 Small files have the least margin. Each costs four handoffs between a blocking thread and a client's loop, and `futex` was 14% of the profile. Coroutines on the loops would remove that.
+
+## Small files
+
+The first copy of 20,000 files of 20 KB was only 1.3 times as fast as rclone on an idle machine. The profile was flat: the source's event loop was three quarters busy, and no function had over a tenth of it.
+These are four alternating runs of each option on a busy machine, for diagnosis:
+
+| Option | Seconds |
+|---|---|
+| One client for each site, 128 threads | 1.90, 2.09, 2.10, 2.56 |
+| Four clients for each site, and one wakeup for each read instead of two | 1.78, 1.92, 1.92, 2.37 |
+| **The same with 512 threads** | 1.17, 1.32, 1.21, 1.48 |
+| The same with two clients for the destination | 1.33, 1.27, 1.23, 1.42 |
+
+I first tried 512 threads on one client, which gained nothing (2.50, 2.13 and 1.91 s against 2.05, 2.20 and 1.74), and then more clients alone. The loop and the latency limited at about the same rate, so only both changes help.
+Reading adjacent files in one request would save more, but a token grants one range.
+
+An added client has not seen the source's history, so it cannot notice a restore. It therefore accepts only the exact version of a file, and the first client handles every other case.

@@ -22,11 +22,15 @@ namespace rackfs {
 class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
  public:
   explicit ClientLoop(ClientConfig config)
-      : fetch_workers_(driver_->GetRuntime(), config),
+      : config_(config),
+        fetch_workers_(driver_->GetRuntime(), config),
         core_(driver_->GetRuntime(), std::move(config), &fetch_workers_,
               {.shares_wide_memory = true}, GetBootTime) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
+
+  // As it was passed to the constructor.
+  const ClientConfig& GetConfig() const { return config_; }
 
   // Closes the session, cancels pending operations and joins the thread.
   void Stop();
@@ -109,6 +113,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
   const ForkDetector fork_detector_;
   std::stop_source stop_source_;
   const std::shared_ptr<LoopDriver> driver_ = std::make_shared<LoopDriver>();
+  const ClientConfig config_;
   FetchWorkers fetch_workers_;
   ClientCore core_;
   Mutex mutex_;

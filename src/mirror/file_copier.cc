@@ -1,5 +1,6 @@
 #include "mirror/file_copier.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,11 @@ namespace {
 
 // Each pass after the first replaces the ranges that were lost during the previous one.
 constexpr int kMaxPassCount = 3;
+
+// An event loop spends about 70 microseconds on a small file. Beside four of them, the leader of
+// the destination is the busiest thread. See journal/mirroring.md.
+constexpr size_t kFilesPerAddedClient = 1000;
+constexpr size_t kMaxAddedClientCount = 3;
 
 PublishOptions MakeTarget(const FileLocation& location, const std::optional<FileInfo>& original) {
   PublishOptions target = {.path = MakeRelativePath(location.directory_id, location.name)};
@@ -97,6 +103,12 @@ absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const File
       [&](const FileInfo& staged) { return AppendStagingFile(client_, original, staged, update); });
 }
 
+absl::Status FileCopier::PrepareSmallCopies(size_t file_count) {
+  const size_t client_count = std::min(file_count / kFilesPerAddedClient, kMaxAddedClientCount);
+  RETURN_IF_ERROR(source_.GetSmallFileClients().AddClients(client_count));
+  return small_file_clients_.AddClients(client_count);
+}
+
 absl::Status FileCopier::DiscardPartialCopies() const {
   while (true) {
     ASSIGN_OR_RETURN(const ListPage page,
@@ -174,14 +186,10 @@ absl::StatusOr<FileInfo> FileCopier::CopyToWriter(Transfer& transfer, FileRange 
 
 absl::StatusOr<FileInfo> FileCopier::CopyInOneCall(Transfer& transfer,
                                                    const PublishOptions& target) {
-  std::vector<Buffer> parts;
-  RETURN_IF_ERROR(source_.ReadRange(transfer.file, transfer.range, [&](Buffer data) {
-    parts.push_back(std::move(data));
-    return absl::OkStatus();
-  }));
+  ASSIGN_OR_RETURN(Buffer content, source_.ReadSmallFile(transfer.file));
   RETURN_IF_ERROR(transfer.state.RecordProgress(transfer.range.length));
   copied_bytes_ += transfer.range.length;
-  return client_.WriteFile(target, Buffer::Concatenate(parts)).Get();
+  return small_file_clients_.SelectClient().WriteFile(target, std::move(content)).Get();
 }
 
 std::string FileCopier::GetStagingKeyPrefix() const {

@@ -28,6 +28,10 @@ class FileCopier {
     uint64_t length = 0;
   };
 
+  // Adds event loops for that many small files. Must precede the copies.
+  absl::Status PrepareSmallCopies(size_t file_count);
+  size_t GetClientCount() const { return small_file_clients_.GetClientCount(); }
+
   // Publishes a copy of `file` at `location`, which must still have `original`, or nothing. The
   // caller then renames it if `final_location` differs.
   absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const FileLocation& location,
@@ -71,6 +75,7 @@ class FileCopier {
   const uint64_t source_history_id_;
   const TreeRoot& destination_;
   Client& client_ = destination_.client;
+  ClientPool small_file_clients_{client_};
   std::atomic<uint64_t> copied_bytes_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "mirror/held_tree.h"
 
 #include "client/administration.h"
+#include "client/client_loop.h"
 #include "client/file_gaps.h"
 #include "common/status.h"
 #include "protocol/held_copy.h"
@@ -22,6 +23,22 @@ absl::Status CheckContent(const FileInfo& current, const FileInfo& expected) {
   return current.rewrite_version == expected.rewrite_version && current.size >= expected.size
              ? absl::OkStatus()
              : MakeLostContentError();
+}
+
+// No other content has the version of `file`, not even after a restore. `file` must outlive the
+// task.
+Task<absl::StatusOr<Buffer>> ReadVersion(ClientCore& core, const FileInfo& file) {
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<StreamReader> stream,
+      co_await core.OpenReadStream(FileReference::FromId(file.file_id), {0, file.size}));
+  if (stream->GetFileInfo().version != file.version) co_return MakeLostContentError();
+  std::vector<Buffer> parts;
+  for (uint64_t offset = 0; offset < file.size; offset += parts.back().size()) {
+    CO_ASSIGN_OR_RETURN(Buffer data, co_await stream->ReadNext());
+    if (data.empty()) co_return MakeLostContentError();
+    parts.push_back(std::move(data));
+  }
+  co_return Buffer::Concatenate(parts);
 }
 
 }  // namespace
@@ -62,6 +79,19 @@ absl::Status HeldTree::ReadRange(const FileInfo& file, FileRange range,
     return absl::OkStatus();
   }));
   return consumer_status;
+}
+
+absl::StatusOr<Buffer> HeldTree::ReadSmallFile(const FileInfo& file) {
+  if (file.size == 0) return Buffer();
+  ClientLoop& loop = ClientLoop::FromClient(small_file_clients_.SelectClient());
+  absl::StatusOr<Buffer> content = loop.StartOperation(ReadVersion(loop.GetCore(), file)).Get();
+  if (!IsLostContent(content.status())) return content;
+  std::vector<Buffer> parts;
+  RETURN_IF_ERROR(ReadRange(file, {0, file.size}, [&](Buffer data) {
+    parts.push_back(std::move(data));
+    return absl::OkStatus();
+  }));
+  return Buffer::Concatenate(parts);
 }
 
 absl::StatusOr<std::vector<FileRange>> HeldTree::ListHoles(const FileInfo& file, FileRange range) {

@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/mutex.h"
+#include "mirror/client_pool.h"
 #include "mirror/tracked_tree.h"
 
 namespace rackfs::mirror {
@@ -30,6 +31,9 @@ class HeldTree {
   // Passes `range` of `file` to `consume_data`, in order.
   absl::Status ReadRange(const FileInfo& file, FileRange range,
                          const std::function<absl::Status(Buffer)>& consume_data);
+  // Returns the whole content of `file`.
+  absl::StatusOr<Buffer> ReadSmallFile(const FileInfo& file);
+  ClientPool& GetSmallFileClients() { return small_file_clients_; }
   // Omits the holes that are too short to be worth an extent.
   absl::StatusOr<std::vector<FileRange>> ListHoles(const FileInfo& file, FileRange range);
   absl::StatusOr<uint32_t> ComputeCrc32c(const FileInfo& file, FileRange range);
@@ -42,6 +46,7 @@ class HeldTree {
 
   const TreeRoot& root_;
   const uint64_t rollback_count_;
+  ClientPool small_file_clients_{root_.client};
   bool has_hold_ = false;
   Mutex mutex_;
   // By the target path and the rewrite version.

@@ -8,6 +8,7 @@
 
 #include "client/transfer/local_file.h"
 #include "client/tree/tree_path.h"
+#include "client/write/small_file_writer.h"
 #include "common/constants.h"
 #include "common/status.h"
 
@@ -16,7 +17,7 @@ namespace {
 
 // Round trips and syncs limit the copies of files up to this size, so more of them run at once.
 constexpr uint64_t kMaxSmallJobBytes = 1 * kMiB;
-constexpr size_t kMaxThreadCount = 128;
+constexpr size_t kThreadsPerClient = 128;
 constexpr size_t kMaxLargeJobCount = 64;
 
 bool IsInterference(const absl::Status& status) {
@@ -98,9 +99,13 @@ FileLocation MirrorExecutor::GetLocation(const std::string& path) {
 }
 
 absl::Status MirrorExecutor::CopyFiles(const std::deque<PlannedFile>& files) {
+  RETURN_IF_ERROR(copier_.PrepareSmallCopies(std::ranges::count_if(files, [](const auto& file) {
+    return file.copied_bytes > 0 && file.copied_bytes <= kMaxSmallFileBytes;
+  })));
   std::counting_semaphore<> large_job_slots(
       static_cast<ptrdiff_t>(std::clamp<size_t>(options_.job_count, 1, kMaxLargeJobCount)));
-  ParallelJobs jobs(std::min(files.size(), kMaxThreadCount), options_.report_error);
+  ParallelJobs jobs(std::min(files.size(), kThreadsPerClient * copier_.GetClientCount()),
+                    options_.report_error);
   for (const PlannedFile& file : files) {
     // Released also if the job is discarded.
     std::shared_ptr<void> slot;
@@ -178,7 +183,7 @@ absl::Status MirrorExecutor::VisitByDepth(const std::deque<std::string>& paths,
     levels[std::ranges::count(path, '/') * (is_deepest_first ? -1 : 1)].push_back(&path);
   }
   for (const auto& [depth, level] : levels) {
-    ParallelJobs jobs(std::min(level.size(), kMaxThreadCount), options_.report_error);
+    ParallelJobs jobs(std::min(level.size(), kThreadsPerClient), options_.report_error);
     for (const std::string* path : level) {
       RETURN_IF_ERROR(
           jobs.AddJob([&, path] { return RunJob(*path, [&] { return visit_path(*path); }); }));

@@ -41,6 +41,17 @@ def list_holes(cluster, path):
             if not extent["replicas"]]
 
 
+def test_small_files_are_copied_through_several_clients(mirror, tmp_path):
+    contents = {f"{index % 7}/{index}": os.urandom(index + 1) for index in range(3100)}
+    mirror.change_source("put", "-r", f"{write_tree(tmp_path / 'tree', contents)}/.", "./")
+
+    assert mirror.run_sync()["copied_bytes"] == sum(map(len, contents.values()))
+
+    mirror.destination.run_command("get", "-r", mirror.destination_path, tmp_path / "copy")
+    assert {name: (tmp_path / "copy" / name).read_bytes() for name in contents} == contents
+    assert mirror.run_sync()["changes"] == {}
+
+
 def test_first_run_copies_all_properties(mirror, tmp_path):
     tree = write_tree(tmp_path / "tree", {
         "empty": b"", "empty-directory": None, "inner/link": "../small", "small": b"content",
