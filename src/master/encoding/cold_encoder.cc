@@ -221,6 +221,7 @@ Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
 
 Task<> ColdEncoder::RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id) {
   std::vector<ChunkId> chunk_ids;
+  chunk_ids.reserve(plan.members.size());
   for (const ColdPlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
   EncodingJob job(term_, throttle_, job_id,
                   {.place_parity = [&] { return PlaceParity(plan, code); },

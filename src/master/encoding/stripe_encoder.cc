@@ -197,6 +197,7 @@ Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
   proto::StripeCode code;
   code.set_data_position_count(kMaxStripeDataCount);
   std::vector<ChunkId> chunk_ids;
+  chunk_ids.reserve(plan.members.size());
   for (const StripePlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
   EncodingJob job(
       term_, throttle_, job_id,
@@ -207,6 +208,7 @@ Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
 
 absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePlan& plan) {
   std::vector<ServerSet> member_servers;
+  member_servers.reserve(plan.members.size() + kStripeParityCount);
   for (const StripePlan::Member& member : plan.members) member_servers.push_back(member.servers);
   std::vector<DiskList> parity_disks(kStripeParityCount);
   for (DiskList& disks : parity_disks) {
