@@ -19,6 +19,10 @@ Future<absl::StatusOr<proto::AdministrationResponse>> AdministerCluster(
 Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
                                                          proto::ListMovedFiles listing);
 
+// Like Client::ListDirectory(), with every field of the protocol. Needs no particular key.
+Future<absl::StatusOr<proto::QueryResponse>> QueryDirectory(Client& client,
+                                                            proto::ListDirectory listing);
+
 // Like Client::CheckFile(), but after an error `check` has the findings of the ranges that were
 // verified. `check` must outlive the operation. Needs no particular key.
 Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,

@@ -291,6 +291,14 @@ Future<absl::StatusOr<proto::MovedFiles>> ListMovedFiles(Client& client,
   return loop.StartOperation(loop.GetCore().ListMovedFiles(std::move(listing)));
 }
 
+Future<absl::StatusOr<proto::QueryResponse>> QueryDirectory(Client& client,
+                                                            proto::ListDirectory listing) {
+  proto::QueryRequest request;
+  *request.mutable_list_directory() = std::move(listing);
+  ClientLoop& loop = ClientLoop::FromClient(client);
+  return loop.StartOperation(loop.GetCore().SendQuery(std::move(request)));
+}
+
 Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,
                                    FileCheck& check) {
   ClientLoop& loop = ClientLoop::FromClient(client);

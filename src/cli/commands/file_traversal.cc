@@ -1,5 +1,6 @@
 #include "cli/commands/file_traversal.h"
 
+#include <deque>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -12,6 +13,19 @@
 
 namespace rackfs {
 namespace {
+
+// The subdirectories of one page that are being listed at a time.
+constexpr size_t kMaxPendingListingCount = 8;
+
+using PendingPage = Future<absl::StatusOr<proto::QueryResponse>>;
+
+std::optional<FileCheck> DecodeCheck(const proto::FileInfo& entry) {
+  if (!entry.is_intact()) return std::nullopt;
+  FileCheck check;
+  check.file.size = entry.size();
+  check.bytes_without_parity = entry.bytes_without_parity();
+  return check;
+}
 
 class FileTraversal {
  public:
@@ -92,17 +106,50 @@ class FileTraversal {
   absl::Status WalkTree(const FileName& name, const FileInfo& root) {
     is_found_ = true;
     if (!root.is_directory) return VisitFile(name, root.file_id);
-    const FileReference directory = FileReference::FromId(root.file_id);
-    for (std::optional<std::string> start_after = ""; start_after;) {
-      const auto page = client_.ListDirectory(directory, {*start_after}).Get();
+    return WalkDirectory(name, root.file_id, RequestPage(root.file_id));
+  }
+
+  PendingPage RequestPage(uint64_t directory_id, std::string start_after = "") {
+    proto::ListDirectory listing;
+    listing.set_directory_id(directory_id);
+    listing.set_start_after(std::move(start_after));
+    listing.set_checks_replicas(true);
+    return QueryDirectory(client_, std::move(listing));
+  }
+
+  absl::Status WalkDirectory(const FileName& name, uint64_t directory_id, PendingPage first_page) {
+    for (std::optional<PendingPage> next_page = std::move(first_page); next_page;) {
+      const auto page = std::exchange(next_page, std::nullopt)->Get();
       // The directory has been purged since it was listed.
       if (absl::IsNotFound(page.status())) break;
       RETURN_IF_ERROR(page.status());
-      for (const FileInfo& entry : page->entries) {
-        RETURN_IF_ERROR(
-            WalkTree({AppendPathComponent(name.path, entry.name), name.trash_id}, entry));
+      if (page->has_more() && !page->entries().empty()) {
+        const proto::FileInfo& last = *page->entries().rbegin();
+        next_page = RequestPage(directory_id, last.name() + (last.is_directory() ? "/" : ""));
       }
-      start_after = page->next_start_after;
+      RETURN_IF_ERROR(WalkEntries(name, *page));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WalkEntries(const FileName& parent_name, const proto::QueryResponse& page) {
+    std::deque<PendingPage> listings;
+    auto unlisted_entry = page.entries().begin();
+    for (const proto::FileInfo& entry : page.entries()) {
+      for (; unlisted_entry != page.entries().end() && listings.size() < kMaxPendingListingCount;
+           ++unlisted_entry) {
+        if (unlisted_entry->is_directory()) {
+          listings.push_back(RequestPage(unlisted_entry->file_id()));
+        }
+      }
+      const FileName name = {AppendPathComponent(parent_name.path, entry.name()),
+                             parent_name.trash_id};
+      if (entry.is_directory()) {
+        RETURN_IF_ERROR(WalkDirectory(name, entry.file_id(), std::move(listings.front())));
+        listings.pop_front();
+      } else {
+        RETURN_IF_ERROR(VisitFile(name, entry.file_id(), DecodeCheck(entry)));
+      }
     }
     return absl::OkStatus();
   }
@@ -135,9 +182,11 @@ class FileTraversal {
     return absl::OkStatus();
   }
 
-  absl::Status VisitFile(const FileName& name, uint64_t file_id) {
+  absl::Status VisitFile(const FileName& name, uint64_t file_id,
+                         std::optional<FileCheck> check = std::nullopt) {
     is_found_ = true;
-    return visited_ids_.insert(file_id).second ? visit_file_(name, file_id) : absl::OkStatus();
+    if (!visited_ids_.insert(file_id).second) return absl::OkStatus();
+    return visit_file_(name, file_id, std::move(check));
   }
 
   Client& client_;

@@ -22,8 +22,10 @@ struct FileName {
 
 std::string FormatFileName(const FileName& name);
 
-// An error ends the traversal.
-using FileVisitor = std::function<absl::Status(const FileName& name, uint64_t file_id)>;
+// An error ends the traversal. `check` is set if the masters have found no problem in the file
+// while they listed it.
+using FileVisitor = std::function<absl::Status(const FileName& name, uint64_t file_id,
+                                               std::optional<FileCheck> check)>;
 
 enum class TraversalResult {
   kComplete,

@@ -181,7 +181,12 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
                        bool is_json) {
   FsckReport report(is_json);
   ParallelJobs jobs(kJobCount, PrintStatusMessage);
-  const auto add_check = [&](const FileName& name, uint64_t file_id) {
+  const auto add_check = [&](const FileName& name, uint64_t file_id,
+                             std::optional<FileCheck> check) {
+    if (check && !options.verify_data) {
+      report.AddCheck(name, *std::move(check), /*is_complete=*/true);
+      return absl::OkStatus();
+    }
     return jobs.AddJob(
         [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });
   };

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <string_view>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "common/check.h"
 #include "master/control/placement/file_capacity.h"
 #include "master/control/repair/stripe_outages.h"
@@ -25,6 +27,16 @@ constexpr std::string_view kGoodState = "good";
 constexpr int kMaxDecoderCount = 8;
 // For one lookup. A token with decoders has several kilobytes.
 constexpr int kMaxExaminedStripeCount = 16;
+
+// A listing with replica checks ends after this many chunk records, which take about 1 ms.
+constexpr size_t kMaxCheckedRecordCount = 8192;
+// A file with more extents needs its own lookups.
+constexpr uint64_t kMaxCheckedExtentCount = 128;
+
+bool HasParity(const StripeTable& stripes, ChunkId chunk_id) {
+  return stripes.IsCommittedMember(chunk_id) ||
+         stripes.IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+}
 
 }  // namespace
 
@@ -70,8 +82,7 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
     proto::LocatedExtent& extent = extents[index];
     const ChunkId chunk_id = extent.extent().chunk_id();
     const Stripe* decoded_stripe = nullptr;
-    if (chunk_id != 0 && (stripes.IsCommittedMember(chunk_id) ||
-                          stripes.IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))) {
+    if (chunk_id != 0 && HasParity(stripes, chunk_id)) {
       const bool is_requested = std::ranges::count(requested_ids, chunk_id) > 0;
       extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_UNEXAMINED);
       if (is_requested || ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty()) {
@@ -92,6 +103,62 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
     }
     LocateExtent(extent, include_details, decoded_stripe);
   }
+}
+
+void ChunkLocator::MarkIntactFiles(proto::QueryResponse& response) const {
+  // The lost history may have deleted any replica.
+  if (log_.GetRestoreState() == RestoreState::kFrozen) return;
+  const StripeTable& stripes = state_.GetClusterState().GetStripes();
+  absl::flat_hash_map<const Stripe*, bool> decodability_by_stripe;
+  size_t record_count = 0;
+  const auto is_decodable = [&](const Stripe& stripe) {
+    const auto [entry, is_new] = decodability_by_stripe.try_emplace(&stripe);
+    if (is_new) {
+      record_count += stripe.chunk_ids.size();
+      entry->second = !IsUndecodable(stripe);
+    }
+    return entry->second;
+  };
+  auto& entries = *response.mutable_entries();
+  for (int index = 0; index < entries.size(); ++index) {
+    if (record_count >= kMaxCheckedRecordCount) {
+      entries.DeleteSubrange(index, entries.size() - index);
+      response.set_has_more(true);
+      return;
+    }
+    proto::FileInfo& file = entries[index];
+    if (file.is_directory() || file.extent_count() > kMaxCheckedExtentCount) continue;
+    bool is_intact = true;
+    uint64_t bytes_without_parity = 0;
+    const auto check_extent = [&](uint64_t /*file_offset*/, const proto::Extent& extent) {
+      const ChunkId chunk_id = extent.chunk_id();
+      ++record_count;
+      if (chunk_id == 0) return true;
+      const bool has_parity = HasParity(stripes, chunk_id);
+      if (!has_parity) bytes_without_parity += extent.length();
+      is_intact = HasIntactReplicas(chunk_id) &&
+                  (!has_parity || is_decodable(*FindDecodingStripe(stripes, chunk_id)));
+      return is_intact;
+    };
+    if (!state_.VisitExtents(file.file_id(), 0, check_extent) || !is_intact) continue;
+    file.set_is_intact(true);
+    file.set_bytes_without_parity(bytes_without_parity);
+  }
+}
+
+bool ChunkLocator::HasIntactReplicas(ChunkId chunk_id) const {
+  absl::InlinedVector<RackIndex, kReplicaCount> racks;
+  for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
+    const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
+    const ServerRecord& server = GetServers().GetServer(disk.server_index);
+    if (server.is_dead) continue;
+    if (DescribeReplica(replica) != kGoodState ||
+        liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id)) {
+      return false;
+    }
+    if (std::ranges::count(racks, server.rack_index) == 0) racks.push_back(server.rack_index);
+  }
+  return kStandardRedundancy.HasEnoughRacks(racks.size());
 }
 
 bool ChunkLocator::IsUndecodable(const Stripe& stripe) const {

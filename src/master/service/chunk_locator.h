@@ -43,6 +43,10 @@ class ChunkLocator {
   // Also sets the parity state. Ends the page early if many extents need their stripe examined.
   void LocateExtents(const proto::LookupExtents& request, proto::QueryResponse& response) const;
 
+  // Sets FileInfo.is_intact for the entries of a listing. Ends the page early if they have many
+  // extents.
+  void MarkIntactFiles(proto::QueryResponse& response) const;
+
   // Returns a time since which every replica of the file has been written or scrubbed.
   int64_t GetVerificationTimeMs(FileId file_id) const;
 
@@ -62,6 +66,8 @@ class ChunkLocator {
   proto::LocatedExtent::ParityState ExamineStripe(const Stripe& stripe, ChunkId chunk_id) const;
   void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
                    proto::ChunkGrant& grant) const;
+  // True if the chunk has healthy replicas in enough racks, and no other replica on a live server.
+  bool HasIntactReplicas(ChunkId chunk_id) const;
   const char* DescribeReplica(Replica replica) const;
   std::string SignGrant(proto::ChunkGrant grant) const;
 

@@ -417,6 +417,7 @@ absl::Status ClientService::CompleteQueryResponse(const proto::QueryRequest& req
   if (request.get_file_info().include_verification_time() && !response.file().is_directory()) {
     response.set_verified_since_unix_ms(locator_.GetVerificationTimeMs(response.file().file_id()));
   }
+  if (request.list_directory().checks_replicas()) locator_.MarkIntactFiles(response);
   if (request.has_get_capacity()) locator_.AddCapacity(response);
   if (!request.has_get_access_key()) return absl::OkStatus();
 

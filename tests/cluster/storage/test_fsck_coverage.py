@@ -4,6 +4,7 @@ import json
 import subprocess
 
 from local_cluster import MIB, generate_bytes, wait_until
+from monitoring import get_metrics
 
 
 def test_upload_to_an_absent_path_is_checked(cluster):
@@ -51,3 +52,28 @@ def test_check_of_the_root_covers_the_trash_of_a_grantor(add_team):
     owner.run_command("rm", f"/{owner_name}/file")
 
     assert reader.get_report("fsck")["checked_files"] == 1
+
+
+def test_intact_files_need_no_lookup_and_each_is_counted_on_shortened_pages(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/part", b"content")
+    # The extents of 100 such files exceed what the masters check for one page.
+    cluster.run_command("concat", *["/part"] * 100, "/file")
+    cluster.run_command("mkdir", "/tree")
+    for index in range(100):
+        cluster.run_command("snapshot", "/file", f"/tree/{index}")
+    for index in range(4):
+        cluster.run_command("snapshot", "/tree", "/copy")
+        cluster.run_command("mv", "/copy", f"/tree/copy{index}")
+    addresses = [node.http_address for node in cluster.get_nodes(role="master")]
+
+    def count_transferred_bytes():
+        return sum(get_metrics(address)["rackfs_rpc_transferred_bytes_total"]
+                   for address in addresses)
+
+    initial_bytes = count_transferred_bytes()
+    report = cluster.get_report("fsck", "/tree")
+
+    assert count_transferred_bytes() - initial_bytes < 1600 * 500
+    assert report["checked_files"] == 1600 and report["affected_files"] == []
+    assert report["checked_bytes"] == report["bytes_without_parity"] == 1600 * 100 * len("content")

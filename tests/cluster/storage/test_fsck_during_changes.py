@@ -12,12 +12,15 @@ from replica_damage import overwrite_bytes
 # The report of these files exceeds the buffers of standard output and the queue of checks.
 BULK_DOUBLING_COUNT = 7
 BULK_FILE_NAME = "x" * 200
+# `fsck` lists this many directories ahead. They sort between /bulk and /temporary.
+PADDING_DIRECTORIES = [f"/padding{index}" for index in range(8)]
 
 
 def create_lost_files(cluster):
     """All files share one lost chunk, so `fsck` names each one that it checks."""
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    for directory in ("/archive", "/bulk", "/temporary", "/trashed", "/video/child"):
+    for directory in ("/archive", "/bulk", "/temporary", "/trashed", "/video/child",
+                      *PADDING_DIRECTORIES):
         cluster.run_command("mkdir", "-p", directory)
     cluster.write_file("/video/child/moved", b"content")
     for path in (f"/bulk/{BULK_FILE_NAME}", "/trashed/moved"):
