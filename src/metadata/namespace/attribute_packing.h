@@ -8,7 +8,8 @@
 namespace rackfs::metadata {
 
 // Replaces the keys and common values of the gateways and the client with one byte each, and stores
-// long numbers and hexadecimal digests with 4 bits a digit. A byte above 0x7F takes two.
+// long numbers and hexadecimal digests with 4 bits a digit, and Base64 digests with 6. A byte above
+// 0x7F takes two.
 std::string PackAttributes(std::string_view bytes);
 
 // `packed_bytes` must be a result of PackAttributes().

@@ -31,6 +31,45 @@ TEST(AttributePackingTest, RestoresAnyBytes) {
   }
 }
 
+TEST(AttributePackingTest, RestoresAttributesWithAnyValueAndAnyDamagedByte) {
+  proto::FileInfo file;
+  for (const auto& [key, value] : std::vector<std::pair<std::string, std::string>>{
+           {"digest.md5", "1B2M2Y8AsgTpgAmY7PhCfg== EUdAah== EUdAag=="},
+           {"posix.gid", ""},
+           {"posix.symlink", std::string(200, '\xFE')},
+           {"posix.uid", "12345a"},
+           {"unknown", "12345"},
+           {"s3.parts", "z7Yq3PwLkQs="}}) {
+    proto::Attribute& attribute = *file.add_attributes();
+    attribute.set_key(key);
+    attribute.set_value(value);
+  }
+  const std::string bytes = file.SerializeAsString();
+  for (size_t offset = 0; offset < bytes.size(); ++offset) {
+    ASSERT_EQ(UnpackAttributes(PackAttributes(bytes.substr(0, offset))), bytes.substr(0, offset));
+    for (int value = 0; value < 256; ++value) {
+      std::string changed_bytes = bytes;
+      changed_bytes[offset] = static_cast<char>(value);
+      ASSERT_EQ(UnpackAttributes(PackAttributes(changed_bytes)), changed_bytes);
+    }
+  }
+}
+
+TEST(AttributePackingTest, SmallS3ObjectWithACrc32TakesAtMost42BytesForAnyDigest) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 5000; ++round) {
+    const std::string bytes =
+        ParseText<proto::FileInfo>(
+            absl::StrFormat(
+                "attributes {key: 's3.digest' value: '1 %d 1799500000123000000 %016x%016x crc32 "
+                "EUdAag=='}"
+                "attributes {key: 's3.header.content-type' value: 'binary/octet-stream'}",
+                (random() % 10'000'000) >> (round % 20), random(), random()))
+            .SerializeAsString();
+    ASSERT_LE(PackAttributes(bytes).size(), 42) << bytes;
+  }
+}
+
 TEST(InodeExtrasTest, AttributesOfAnS3ObjectTakeAtMost64Bytes) {
   for (const char* checksum : {"crc32 EUdAag==", "crc64nvme z7Yq3PwLkQs="}) {
     const InodeExtras extras(EncodeObjectAttributes(checksum), {});
