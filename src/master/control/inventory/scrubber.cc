@@ -135,7 +135,10 @@ Task<absl::Status> Scrubber::ScrubDisk(DiskIndex disk) {
   if (!batch) co_return absl::OkStatus();
 
   CO_RETURN_IF_ERROR(co_await VerifyBatch(disk, batch->chunk_ids, /*timeout_factor=*/1));
+  const bool is_on_schedule = batch->is_on_schedule;
   CO_RETURN_IF_ERROR(co_await RecordProgress(disk, *std::move(batch)));
+  // What has become due meanwhile waits for the next poll, instead of a series of smaller requests.
+  if (is_on_schedule) co_return absl::OkStatus();
   LoadProgress(disk);
   if (SelectBatch(disk)) queue_.Schedule(disk, 1ms);
   co_return absl::OkStatus();
@@ -306,7 +309,8 @@ std::optional<Scrubber::Batch> Scrubber::SelectBatch(DiskIndex disk) const {
   for (size_t count = 0; slot != slots.end() && count < kMaxBatchSize && remaining_bytes > 0;
        ++slot, ++count) {
     const bool is_scheduled = due_fraction >= 1 || batch.visited_cost + GetCost(*slot) <= due_cost;
-    if (!is_scheduled && !IsOverdue(disk, *slot, batch.start_unix_ms)) break;
+    batch.is_on_schedule = !is_scheduled && !IsOverdue(disk, *slot, batch.start_unix_ms);
+    if (batch.is_on_schedule) break;
     batch.cursor = chunks.GetChunkId(*slot);
     batch.visited_cost += GetCost(*slot);
     if (!IsVerifiable(disk, batch.cursor)) continue;

@@ -71,6 +71,8 @@ class Scrubber {
     double visited_cost = 0;
     int64_t start_unix_ms = 0;
     bool is_pass_complete = false;
+    // The next replica was not due when the batch was selected.
+    bool is_on_schedule = false;
   };
 
   void UpdateOldestTime(DiskIndex disk);

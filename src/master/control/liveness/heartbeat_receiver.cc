@@ -34,6 +34,8 @@ constexpr Duration kNewBootExposureTime = 250ms;
 // Multiplied by the number of servers, this is the age of a heartbeat until which one that differs
 // only in its counters does not replace it.
 constexpr Duration kCounterAgePerServer = 100us;
+// The leader visits every disk of a replaced heartbeat, so this applies to servers with many.
+constexpr Duration kCounterAgePerDisk = 25us;
 
 void ClearCounters(proto::Heartbeat& heartbeat) {
   heartbeat.clear_sequence();
@@ -176,10 +178,10 @@ void HeartbeatReceiver::UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartb
   ClearCounters(heartbeat);
   heartbeat.SerializeToString(&state_bytes_);
   const TimePoint now = runtime_.GetTime();
-  if (state_bytes_ == sender.state_bytes &&
-      now < sender.heartbeat_time + std::ssize(senders_) * kCounterAgePerServer) {
-    return;
-  }
+  const Duration max_counter_age =
+      std::ssize(senders_) *
+      std::max(kCounterAgePerServer, heartbeat.disks_size() * kCounterAgePerDisk);
+  if (state_bytes_ == sender.state_bytes && now < sender.heartbeat_time + max_counter_age) return;
   auto complete_heartbeat = std::make_shared<proto::Heartbeat>();
   complete_heartbeat->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   sender.heartbeat = std::move(complete_heartbeat);

@@ -44,12 +44,6 @@ std::array<uint64_t, 4> GetByteCounters(const proto::Heartbeat& heartbeat) {
           heartbeat.scrub_bytes()};
 }
 
-const proto::DiskHealth* FindDiskHealth(const proto::Heartbeat* heartbeat, DiskId disk_id) {
-  if (heartbeat == nullptr) return nullptr;
-  const auto health = std::ranges::find(heartbeat->disks(), disk_id, &proto::DiskHealth::disk_id);
-  return health == heartbeat->disks().end() ? nullptr : &*health;
-}
-
 bool HasOtherWritableRacks(const DiskCatalog& catalog, RackIndex rack) {
   const auto& racks = catalog.GetWritableRacks();
   return kStandardRedundancy.HasEnoughRacks(racks.size() - std::ranges::count(racks, rack));
@@ -198,7 +192,14 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
     }
   }
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
-  for (const DiskIndex disk_index : record.disks) RefreshDisk(disk_index, server);
+  for (int reported_count = 0; const DiskIndex disk_index : record.disks) {
+    const proto::DiskHealth* health =
+        server.heartbeat == nullptr
+            ? nullptr
+            : FindReportedDisk(*server.heartbeat, context_.GetDiskId(disk_index), reported_count);
+    if (health != nullptr) ++reported_count;
+    RefreshDisk(disk_index, server, health);
+  }
   server.is_settled = server.is_live && !server.heartbeat->has_findings() &&
                       MatchesRegistration(context_.GetServers(), server_index, *server.heartbeat) &&
                       std::ranges::all_of(record.disks, [&](DiskIndex disk_index) {
@@ -239,10 +240,10 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
          SupportsFeatureLevel(*previous, context_.GetState().GetFeatureLevel());
 }
 
-void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server) {
+void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server,
+                                const proto::DiskHealth* health) {
   const DiskRecord& disk = context_.GetServers().GetDisk(disk_index);
   const ServerRecord& record = context_.GetServers().GetServer(disk.server_index);
-  const proto::DiskHealth* health = FindDiskHealth(server.heartbeat.get(), disk.disk_id);
   const size_t open_chunk_count = context_.GetChunks().GetInventory(disk_index).open_slots.size();
 
   DiskView view = {.rack = record.rack_index, .server = disk.server_index};

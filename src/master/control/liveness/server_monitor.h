@@ -91,7 +91,7 @@ class ServerMonitor {
   void RefreshServer(ServerIndex server_index);
   bool IsHeard(ServerIndex server_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
-  void RefreshDisk(DiskIndex disk_index, const Server& server);
+  void RefreshDisk(DiskIndex disk_index, const Server& server, const proto::DiskHealth* health);
   // Returns true if the disk has been failing for most of the time, for the failure timeout or
   // more. The chunkserver's `health`, if set, covers the time before this term. While
   // `is_failing` is nullopt, the time counts neither for nor against the disk.

@@ -12,6 +12,18 @@
 
 namespace rackfs {
 
+// Returns the entry of `disk_id` in a heartbeat or a registration, or null. The disks usually have
+// the order of their registration, so the search starts at `expected_index`.
+template <typename Report>
+auto FindReportedDisk(const Report& report, DiskId disk_id, int expected_index)
+    -> decltype(&report.disks(0)) {
+  for (int offset = 0; offset < report.disks_size(); ++offset) {
+    const auto& entry = report.disks((expected_index + offset) % report.disks_size());
+    if (entry.disk_id() == disk_id) return &entry;
+  }
+  return nullptr;
+}
+
 // Returns true if `report`, a heartbeat or a registration, describes the boot and the disks that
 // the server table has for `server_index`, and the server is not dead.
 template <typename Report>
@@ -21,8 +33,7 @@ bool MatchesRegistration(const ServerTable& servers, ServerIndex server_index,
   int working_disk_count = 0;
   for (const DiskIndex disk_index : server.disks) {
     const DiskRecord& disk = servers.GetDisk(disk_index);
-    const bool is_listed = std::ranges::any_of(
-        report.disks(), [&](const auto& entry) { return entry.disk_id() == disk.disk_id; });
+    const bool is_listed = FindReportedDisk(report, disk.disk_id, working_disk_count) != nullptr;
     if (is_listed == disk.is_failed) return false;
     working_disk_count += is_listed ? 1 : 0;
   }

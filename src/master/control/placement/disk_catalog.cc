@@ -79,6 +79,9 @@ BandwidthSettings DiskCatalog::GetBandwidths(DiskIndex index) const {
 }
 
 void DiskCatalog::UpdateUplinkBandwidths(const DiskView& old_view, const DiskView& new_view) {
+  if (old_view.rack == new_view.rack && GetUplinkReport(old_view) == GetUplinkReport(new_view)) {
+    return;
+  }
   if (const std::optional<uint64_t> bandwidth = GetUplinkReport(new_view)) {
     racks_[new_view.rack].uplink_bandwidths.insert(*bandwidth);
   }
