@@ -109,7 +109,8 @@ absl::Status RunBenchmark(const ClientConfig& config, uint64_t client_count,
   RETURN_IF_ERROR(client->CreateDirectory(directory).Get().status());
 
   MetadataLoadGenerator generator(
-      client_count, load.queue_depth, [&](Runtime& runtime, size_t client_index) {
+      client_count, MetadataLoadGenerator::ChooseThreadCount(load.queue_depth),
+      [&](Runtime& runtime, size_t client_index) {
         return std::make_unique<FileCreatingClient>(
             runtime, config, absl::StrFormat("%s/%d", directory, client_index));
       });

@@ -60,13 +60,19 @@ class MetadataLoadGenerator::Worker {
   ~Worker() { thread_.Stop(); }
 
   Runtime& GetRuntime() { return thread_.GetRuntime(); }
-  double GetWeight() const { return std::reduce(client_weights_.begin(), client_weights_.end()); }
+  std::vector<double> ListWeights(const MetadataLoad& load) const {
+    return load.is_uniform ? std::vector<double>(clients_.size(), 1) : zipf_weights_;
+  }
+  double GetWeight(const MetadataLoad& load) const {
+    const std::vector<double> weights = ListWeights(load);
+    return std::reduce(weights.begin(), weights.end());
+  }
   Outcomes TakeOutcomes() { return std::exchange(outcomes_, {}); }
   absl::Status TakeStatus() { return std::exchange(status_, {}); }
 
   void AddClient(size_t client_index, const ClientFactory& create_client) {
     clients_.push_back(create_client(GetRuntime(), client_index));
-    client_weights_.push_back(1 / static_cast<double>(client_index + 1));
+    zipf_weights_.push_back(1 / static_cast<double>(client_index + 1));
   }
 
   Task<> CallClients(Task<absl::Status> (MetadataLoadClient::*method)()) {
@@ -79,9 +85,10 @@ class MetadataLoadGenerator::Worker {
   }
 
   Task<> RunOpenLoop(const Schedule& schedule) {
-    std::discrete_distribution<size_t> client_index(client_weights_.begin(), client_weights_.end());
+    const std::vector<double> weights = ListWeights(schedule.load);
+    std::discrete_distribution<size_t> client_index(weights.begin(), weights.end());
     std::exponential_distribution<double> interval_seconds(
-        static_cast<double>(schedule.load.operations_per_second) * GetWeight() /
+        static_cast<double>(schedule.load.operations_per_second) * GetWeight(schedule.load) /
         schedule.total_client_weight);
     TaskGroup group(GetRuntime());
     for (TimePoint time = GetRuntime().GetTime();
@@ -127,15 +134,18 @@ class MetadataLoadGenerator::Worker {
   RuntimeThread thread_;
   std::mt19937_64 random_{std::random_device()()};
   std::vector<std::unique_ptr<MetadataLoadClient>> clients_;
-  std::vector<double> client_weights_;
+  std::vector<double> zipf_weights_;
   Outcomes outcomes_;
   absl::Status status_;
 };
 
-MetadataLoadGenerator::MetadataLoadGenerator(size_t client_count, uint64_t queue_depth,
+size_t MetadataLoadGenerator::ChooseThreadCount(uint64_t queue_depth) {
+  return GetAvailableCoreCount() / (queue_depth > 1 ? kCoresPerPipeliningWorker : kCoresPerWorker);
+}
+
+MetadataLoadGenerator::MetadataLoadGenerator(size_t client_count, size_t thread_count,
                                              const ClientFactory& create_client) {
-  const size_t cores_per_worker = queue_depth > 1 ? kCoresPerPipeliningWorker : kCoresPerWorker;
-  workers_.resize(std::clamp<size_t>(GetAvailableCoreCount() / cores_per_worker, 1, client_count));
+  workers_.resize(std::clamp<size_t>(thread_count, 1, client_count));
   for (auto& worker : workers_) worker = std::make_unique<Worker>();
   RunOnWorkers([&](Worker& worker) -> Task<> {
     for (size_t index = 0; index < client_count; ++index) {
@@ -162,7 +172,7 @@ absl::Status MetadataLoadGenerator::RunLoad(const MetadataLoad& load,
                                             const std::stop_token& stop_token, Json& report) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   Schedule schedule = {load, stop_token, start_time + load.duration};
-  for (const auto& worker : workers_) schedule.total_client_weight += worker->GetWeight();
+  for (const auto& worker : workers_) schedule.total_client_weight += worker->GetWeight(load);
   const absl::Status status = RunOnWorkers([&](Worker& worker) {
     return load.operations_per_second > 0 ? worker.RunOpenLoop(schedule)
                                           : worker.RunClosedLoops(schedule);

@@ -37,6 +37,8 @@ struct MetadataLoad {
   uint64_t operations_per_second = 0;
   // Otherwise each client keeps this many operations pending.
   uint64_t queue_depth = 1;
+  // Gives all clients of an open loop the same rate, so that few of their operations form batches.
+  bool is_uniform = false;
 };
 
 // Runs clients on several event loop threads. Thread ownership: one thread.
@@ -45,8 +47,10 @@ class MetadataLoadGenerator {
   using ClientFactory =
       std::function<std::unique_ptr<MetadataLoadClient>(Runtime&, size_t client_index)>;
 
-  // `queue_depth` is that of the loads, and determines the number of threads.
-  MetadataLoadGenerator(size_t client_count, uint64_t queue_depth,
+  // Returns the threads that suit loads with `queue_depth` beside masters on the same machine.
+  static size_t ChooseThreadCount(uint64_t queue_depth);
+
+  MetadataLoadGenerator(size_t client_count, size_t thread_count,
                         const ClientFactory& create_client);
   ~MetadataLoadGenerator();
 
