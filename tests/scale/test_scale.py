@@ -37,6 +37,7 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     scenarios.run_power_cut()
     assert scenarios.cluster.get_status()["chunks"]["total"] == SHAPE.get_chunk_count()
     assert scenarios.cluster.send_fleet_command("report")["listed_replicas"] == 0
+    scenarios.run_fsck()
 
     # A concurrent move of a lost replica would change the number of those that are found.
     scenarios.run_pause_rebalancing()
@@ -56,6 +57,16 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     assert repair["copied_replicas"] == pytest.approx(replica_count / SHAPE.racks, rel=0.1)
     assert repair["peak_utilization"] <= 0.25
     assert scenarios.cluster.get_status()["chunks"]["lost"] == 0
+
+
+def test_large_batches_that_several_threads_answer_are_correct(create_scenarios):
+    scenarios = create_scenarios(Shape(masters=3, racks=5, servers_per_rack=2, teams=2,
+                                       files_per_team=1000))
+    scenarios.run_power_cut()
+
+    report = scenarios.run_peak_mix()
+
+    assert report["is_complete"] and report["ops"] > 0
 
 
 @pytest.mark.timed

@@ -108,6 +108,25 @@ TEST_F(ClientSessionTest, EachQueryOfABatchGetsItsOwnAnswerOrError) {
   EXPECT_EQ(file.name, "first");
 }
 
+TEST_F(ClientSessionTest, QueriesOfBatchesWhoseRepliesAreCutGetTheirOwnAnswers) {
+  constexpr int kDirectoryCount = 300;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    const Attributes attributes = {{"key", std::string(index * 25, 'x')}};
+    ASSERT_OK(RunTask(core_.CreateDirectory(absl::StrCat("/", index), {.attributes = attributes})));
+  }
+  std::vector<Promise<absl::StatusOr<FileInfo>>> results;
+  results.reserve(kDirectoryCount);
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    results.push_back(StartInBackground(core_.GetFileInfo(absl::StrCat("/", index))));
+  }
+
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_OK_AND_ASSIGN(const FileInfo file, WaitForResult(results[index]));
+    EXPECT_EQ(file.name, absl::StrCat(index));
+    EXPECT_EQ(file.attributes.at("key").size(), index * 25);
+  }
+}
+
 TEST_F(ClientSessionTest, UnresolvedMutationIsOutcomeUnknownAndNotRetryable) {
   DropRepliesFromMasters();
 
