@@ -208,10 +208,10 @@ TimePoint DiskScheduler::GetBulkStartTime(TimePoint now) const {
 
 TimePoint DiskScheduler::GetScrubStartTime() const {
   if (scrubs_.empty() || !HasCapacity(scrub_load_)) return kNoDeadline;
-  if (IsIdle()) return TimePoint::min();
   const Entry& entry = scrubs_.front();
-  return std::max(entry.arrival_time, last_scrub_time_) +
-         options_.scrub_delay_factor * entry.estimated_cost;
+  return std::min(IsIdle() ? idle_start_time_ : kNoDeadline,
+                  std::max(entry.arrival_time, last_scrub_time_) +
+                      options_.scrub_delay_factor * entry.estimated_cost);
 }
 
 DiskScheduler::Entry* DiskScheduler::ChooseClientEntry(bool may_start_bulk) {
@@ -324,6 +324,9 @@ void DiskScheduler::ExtendBacklog(Grant& grant) {
                  running_cost_ + model_.GetTransferTime(options_.write_cache_bytes));
   grant.cache_delay = std::max(Duration::zero(), backlog - running_cost_);
   backlog_end_ = now + backlog + duration;
+  if (IsClientTransfer(grant.request) && !IsSmall(grant.request)) {
+    idle_start_time_ = backlog_end_ + options_.idle_delay_factor * model_.GetSyncSeekTime();
+  }
   if (grant.request.operation == IoOperation::kSync && hold_end_ <= now) {
     hold_end_ = now + backlog + options_.sync_hold_factor * model_.GetSyncSeekTime();
   } else if (grant.request.priority == IoPriority::kRepair && options_.repair_share > 0 &&

@@ -49,6 +49,9 @@ struct DiskSchedulerOptions {
   double repair_share = 0;
   // A scrub read waits for an idle disk for at most this multiple of its cost.
   int scrub_delay_factor = 4;
+  // A spinning disk is idle only this many seek times after it has stored or read the last bulk
+  // transfer of a client. A scrub read in each gap of a stream would halve the stream's rate.
+  int idle_delay_factor = 4;
   // On a busy disk, the sync of bulk data waits for other syncs for at most this many seek times,
   // including its wait in the device.
   int sync_delay_factor = 40;
@@ -258,6 +261,7 @@ class DiskScheduler {
   EntryList scrubs_;
   Load scrub_load_;
   TimePoint last_scrub_time_ = TimePoint::min();
+  TimePoint idle_start_time_ = TimePoint::min();
 };
 
 }  // namespace rackfs

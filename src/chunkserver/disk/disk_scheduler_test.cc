@@ -169,6 +169,21 @@ TEST_F(DiskSchedulerTest, ScrubYieldsToClientsWithoutStarving) {
   EXPECT_NEAR(GetShare(IoPriority::kScrub), 0.25, 0.01);
 }
 
+TEST_F(DiskSchedulerTest, ScrubDoesNotStartInTheShortGapsOfAStream) {
+  const auto is_client_request = [](const auto& item) {
+    return item.second.request.priority == IoPriority::kClient;
+  };
+  AddRequests({.priority = IoPriority::kScrub, .length = 8 * kMiB}, 1000);
+  for (int index = 0; index < 100; ++index) {
+    AddRequests({.operation = IoOperation::kWrite, .length = 8 * kMiB});
+    do {
+      RunFor(1ms);
+    } while (std::ranges::any_of(running_, is_client_request));
+    RunFor(5ms);
+  }
+  EXPECT_NEAR(GetShare(IoPriority::kScrub), 0.25, 0.03);
+}
+
 TEST_F(DiskSchedulerTest, SyncsWaitForEachOtherOnlyOnABusyDisk) {
   const IoRequest sync{.operation = IoOperation::kSync, .length = kBulkBytes};
   AddRequests(sync);
