@@ -1,6 +1,8 @@
 #include "chunkserver/cache/replica_fetch.h"
 
 #include <algorithm>
+#include <iterator>
+#include <vector>
 
 #include "chunkserver/service/client_handlers.h"
 #include "protocol/block_checksums.h"
@@ -15,7 +17,7 @@ constexpr uint32_t kFetchLane = 64;
 // The segments of a run come from one replica, which saves seeks.
 constexpr uint64_t kRunBytes = 4 * kMiB;
 
-// A slow replica leaves time for the others.
+// A replica that sends nothing leaves time for the others.
 constexpr Duration kFetchTimeout = 2s;
 
 Task<absl::StatusOr<BlockRange>> FetchRange(ServerContext& server, Address address,
@@ -58,19 +60,33 @@ Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
   request.set_length(length);
   request.set_is_continuation(true);
   absl::StatusOr<BlockRange> range = absl::InvalidArgumentError("the token names no replica");
-  for (int attempt = 0; attempt < grant.replicas_size() && !range.ok(); ++attempt) {
+  std::vector<proto::ReplicaLocation> replicas;
+  std::ranges::copy_if(grant.replicas(), std::back_inserter(replicas), [&](const auto& replica) {
+    return !server.peer_monitor.GetUnreachableDiskIds().contains(replica.disk_id());
+  });
+  if (replicas.empty()) replicas.assign(grant.replicas().begin(), grant.replicas().end());
+  bool has_busy_replica = false;
+  for (size_t attempt = 0; attempt < replicas.size() && !range.ok(); ++attempt) {
     const proto::ReplicaLocation& replica =
-        grant.replicas(static_cast<int>(offset / kRunBytes + attempt) % grant.replicas_size());
+        replicas[(offset / kRunBytes + attempt) % replicas.size()];
     request.set_disk_id(replica.disk_id());
-    range = co_await FetchRange(
-        server, replica.address(), grant.chunk_id(), request,
-        {.deadline = std::min(context.deadline, server.runtime.GetTime() + kFetchTimeout),
-         .lane = kFetchLane,
-         .team_id = context.team_id,
-         .silence_timeout = kDefaultSilenceTimeout});
+    const TimePoint deadline = std::min(context.deadline, server.runtime.GetTime() + kFetchTimeout);
+    range = co_await FetchRange(server, replica.address(), grant.chunk_id(), request,
+                                {.deadline = deadline,
+                                 .lane = kFetchLane,
+                                 .team_id = context.team_id,
+                                 .silence_timeout = kDefaultSilenceTimeout,
+                                 .max_extension = context.deadline - deadline});
+    if (absl::IsDeadlineExceeded(range.status()) ||
+        GetReason(range.status()) == ErrorReason::kOverloaded) {
+      has_busy_replica = true;
+    } else if (absl::IsUnavailable(range.status()) &&
+               !GetDetail(range.status(), ErrorDetail::kDiskId)) {
+      server.peer_monitor.RecordFailure(replica);
+    }
   }
   // The reader must not take slow replicas for a fault of this server.
-  if (absl::IsDeadlineExceeded(range.status())) {
+  if (!range.ok() && has_busy_replica) {
     co_return MakeOverloadedError("the replicas answer too slowly", /*retry_delay=*/0s);
   }
   co_return range;
