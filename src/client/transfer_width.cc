@@ -55,8 +55,8 @@ size_t PathEstimator::GetWidth(double bytes_per_second, double utilization) cons
 }
 
 uint64_t PathEstimator::GetRoundTripBytes() const {
-  return static_cast<uint64_t>(
-      std::min(kMaxRoundTripBytes, bandwidth_ * ToSeconds(min_round_trip_time_.value_or(0s))));
+  return static_cast<uint64_t>(std::min(
+      kMaxRoundTripBytes, GetBytesPerSecond() * ToSeconds(min_round_trip_time_.value_or(0s))));
 }
 
 }  // namespace rackfs

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/constants.h"
+
 namespace rackfs {
 namespace {
 
@@ -35,10 +37,11 @@ TEST(PathEstimatorTest, LongRoundTripLimitsAPathUnlessOneHasBeenFaster) {
   // Queueing does not lengthen the estimate.
   path.RecordReply(1'000'000'000, 300ms);
   EXPECT_NEAR(path.GetBytesPerSecond(), 105e6, 1e6);
-  EXPECT_NEAR(path.GetRoundTripBytes(), 30e6, 1e3);
+  EXPECT_NEAR(path.GetRoundTripBytes(), 3 * kMiB, 1e3);
 
   path.RecordPathRate(500e6);
   EXPECT_EQ(path.GetBytesPerSecond(), 500e6);
+  EXPECT_NEAR(path.GetRoundTripBytes(), 15e6, 1e3);
 }
 
 }  // namespace

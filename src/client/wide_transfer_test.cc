@@ -86,6 +86,18 @@ TEST_F(WideTransferTest, UploadUsesManyLinksWithFewExtents) {
   EXPECT_GT(MeasureLinkCount([&] { ExpectContent("/file", data_.GetView()); }), 6);
 }
 
+TEST_F(WideTransferTest, NoStripeWaitsForAChainWithASlowLink) {
+  WriteRandomFile("/first", 100);
+  const ExtentInfo first_extent = LocateExtents("/first").at(0);
+  world_.GetHost(first_extent.replicas.at(0).server_name).GetInterface().ingress.bytes_per_second =
+      kServerBandwidth / 3;
+
+  ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, data_.Slice(0, 64 * kMiB))));
+
+  EXPECT_LE(
+      std::ranges::count(LocateExtents("/file"), first_extent.chunk_id, &ExtentInfo::chunk_id), 2);
+}
+
 TEST_F(WideTransferTest, ClientWithASlowLinkStaysNarrow) {
   GetClientInterface().egress.bytes_per_second = kServerBandwidth / 4;
   ASSERT_OK(RunTask(UploadFile()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <deque>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,9 @@ constexpr const char* kScopeAttribute = "source-scope";
 
 // Each pass after the first replaces the ranges that were lost during the previous one.
 constexpr int kMaxPassCount = 3;
+
+// A sequential source is read on while the event loop sends a burst. A pipe holds only one buffer.
+constexpr size_t kMaxPendingWriteCount = 8;
 
 std::string GetStagingKey(const std::string& source_identity, const std::string& target_path) {
   const std::string identity = source_identity + '\0' + target_path;
@@ -233,17 +237,21 @@ class Upload {
     co_return file;
   }
 
-  // Reads each buffer while the writer takes the previous one, and closes the writer.
+  // Reads each buffer while the writer takes the previous ones, and closes the writer.
   Task<absl::StatusOr<FileInfo>> CopyRange(RangeSource take_range,
                                            std::shared_ptr<StreamWriter> writer,
                                            bool is_whole_file) {
-    std::optional<Task<absl::Status>> pending_write;
+    const size_t max_pending_count = is_whole_file ? kMaxPendingWriteCount : 1;
+    std::deque<Task<absl::Status>> pending_writes;
     while (true) {
       CO_ASSIGN_OR_RETURN(const FileRange range, co_await take_range());
       if (range.length == 0) break;
       CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadForUpload(range.offset, range.length));
-      if (pending_write) CO_RETURN_IF_ERROR(co_await *pending_write);
-      pending_write = executor_.StartOperation(writer->Write(data), writer);
+      if (pending_writes.size() == max_pending_count) {
+        CO_RETURN_IF_ERROR(co_await pending_writes.front());
+        pending_writes.pop_front();
+      }
+      pending_writes.push_back(executor_.StartOperation(writer->Write(data), writer));
       CO_RETURN_IF_ERROR(state_.RecordProgress(data.size()));
       if (data.size() < range.length) break;
     }
@@ -312,7 +320,7 @@ class Upload {
     // A digest needs the bytes in order.
     if (!digest_ && size_ >= context_.tuning.min_parallel_bytes) {
       std::atomic<size_t> next_index = 0;
-      co_await executor_.RunWorkers(context_.tuning.worker_count,
+      co_await executor_.RunWorkers(context_.tuning.max_upload_worker_count,
                                     [&] { return VerifyRanges(ranges, next_index); });
     }
     ranges.push_back({{size_, 0}, absl::HashOf(std::string_view())});

@@ -71,6 +71,10 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // The length that all replicas have written.
   uint64_t GetAcknowledgedLength() const { return acknowledged_length_; }
   uint64_t GetPendingBytes() const { return length_ - durable_length_; }
+  // Returns true if a further frame would have to wait for an acknowledgement.
+  bool IsWindowFull() const {
+    return status_.ok() && length_ >= acknowledged_length_ + window_bytes_;
+  }
   // Whether a server of the chain was congested at the last credit. Empty until there is one.
   std::optional<bool> GetCongestion() const { return needs_credit_ ? is_congested_ : false; }
   // Zero until a frame has been acknowledged.

@@ -37,7 +37,7 @@ class BusyDiskTest : public ClientCoreTest {
     }
   }
 
-  const Buffer data_ = Buffer::AllocateZeroed(12 * kMiB);
+  Buffer data_ = Buffer::AllocateZeroed(12 * kMiB);
   std::vector<Stream> streams_;
 };
 
@@ -66,9 +66,11 @@ TEST_F(BusyDiskTest, SuspendedClientsDelayAnotherOnlyBriefly) {
 }
 
 TEST_F(BusyDiskTest, StreamAddsNoChainWhileServersAreCongested) {
+  data_ = Buffer::AllocateZeroed(64 * kMiB);
   StartStreams(8);
   world_.RunFor(1s);
   ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, Buffer::AllocateZeroed(40 * kMiB))));
+  ASSERT_FALSE(streams_.front().result.IsSet());
   EXPECT_EQ(LocateExtents("/file").size(), 1);
 }
 

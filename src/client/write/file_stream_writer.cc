@@ -38,6 +38,7 @@ class FileStreamWriter : public StreamWriter,
         call_order_(context.runtime, 1),
         state_change_(context.runtime) {
     if (const auto* append = std::get_if<AppendTarget>(&target_)) file_ = append->file;
+    if (MayStripe()) pipeline_->EnableStriping();
   }
 
   Task<absl::Status> Write(Buffer data) override {
@@ -130,6 +131,10 @@ class FileStreamWriter : public StreamWriter,
 
   TimePoint GetTime() const { return context_.runtime.GetTime(); }
   bool IsNewFile() const { return std::holds_alternative<NewFileTarget>(target_); }
+  bool MayStripe() const {
+    const auto* target = std::get_if<OffsetTarget>(&target_);
+    return target == nullptr || target->may_stripe;
+  }
   bool IsAppendTargetMissing() const {
     return std::holds_alternative<AppendTarget>(target_) && file_.file_id == 0;
   }
@@ -142,13 +147,10 @@ class FileStreamWriter : public StreamWriter,
 
   // Waits until the window has room for `byte_count` more bytes, or the writer has failed.
   Task<SliceMemory> AcquireSliceMemory(uint64_t byte_count) {
-    const auto* target = std::get_if<OffsetTarget>(&target_);
     const uint64_t charged_bytes = byte_count + kBufferOverheadBytes;
     SliceMemory memory{.end_offset = written_bytes_ + byte_count};
     while (status_.ok()) {
-      const WritePlan plan =
-          ComputeWritePlan(context_, written_bytes_, target == nullptr || target->may_stripe);
-      pipeline_->SetStriping(plan.chain_count, plan.stripe_bytes);
+      const WritePlan plan = ComputeWritePlan(context_, written_bytes_, MayStripe());
       const uint64_t uncommitted_bytes = written_bytes_ - committed_bytes_;
       if (uncommitted_bytes < plan.window_bytes) {
         // Wide memory comes first, because a wait for the other kind would stall the stream.
@@ -217,6 +219,7 @@ class FileStreamWriter : public StreamWriter,
   Task<absl::StatusOr<FileInfo>> CommitAll() {
     const uint64_t previous_commit_count = started_commit_count_;
     is_flushing_ = true;
+    pipeline_->SendCollectedBytes();
     WakeCommitter();
     co_await state_change_.WaitUntil([this] { return !is_committer_running_; });
     is_flushing_ = false;

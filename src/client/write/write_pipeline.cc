@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "client/write/write_admission.h"
+#include "client/write/write_plan.h"
 #include "common/coverage_probe.h"
 #include "common/crc32c.h"
 
@@ -74,6 +75,12 @@ void WritePipeline::FinishPartialFrame() {
   AddFrame(Buffer::Concatenate(partial_frame_));
   partial_frame_.clear();
   partial_frame_bytes_ = 0;
+}
+
+void WritePipeline::SendCollectedBytes() {
+  if (!status_.ok()) return;
+  FinishPartialFrame();
+  FinishPartialBurst();
 }
 
 void WritePipeline::MarkIdle() {
@@ -169,6 +176,7 @@ const WritePipeline::Frame* WritePipeline::PlaceFrames() {
     if (!frame.lease) return &frame;
     if (frame.lease->last_sequence + 1 != frame.sequence) stripe_bytes_ = 0;
     stripe_bytes_ += frame.data.size();
+    placed_bytes_ += frame.data.size();
     frame.lease->last_sequence = frame.sequence;
     const bool is_continuation = committed_bytes_ > 0 || frames_.front().IsDurable();
     frame.placement =
@@ -178,39 +186,50 @@ const WritePipeline::Frame* WritePipeline::PlaceFrames() {
 }
 
 std::optional<std::shared_ptr<OpenChunk>> WritePipeline::ChooseChunk(const Frame& frame) {
+  const WritePlan plan =
+      may_stripe_ ? ComputeWritePlan(context_, placed_bytes_, /*may_stripe=*/true) : WritePlan();
+  // The chain of a full chunk counts until it has room, because the next one may share its disks.
   std::erase_if(leases_, [&](const std::shared_ptr<OpenChunk>& lease) {
-    return !lease->writer->CanAppend(frame.data.size());
+    const ChunkWriter& writer = *lease->writer;
+    return !writer.CanAppend(frame.data.size()) &&
+           !(plan.chain_count > 1 && writer.CanAppend(0) && writer.IsWindowFull());
   });
   std::shared_ptr<OpenChunk> most_recent;
   std::shared_ptr<OpenChunk> least_loaded;
+  const auto get_load = [](const OpenChunk& lease) {
+    return std::pair(lease.writer->IsWindowFull(), lease.writer->GetPendingBytes());
+  };
   for (const std::shared_ptr<OpenChunk>& lease : leases_) {
-    if (lease->last_sequence >= frame.sequence) continue;
-    if (!most_recent || lease->last_sequence > most_recent->last_sequence) most_recent = lease;
-    if (!least_loaded ||
-        lease->writer->GetPendingBytes() < least_loaded->writer->GetPendingBytes()) {
-      least_loaded = lease;
+    if (lease->last_sequence >= frame.sequence || !lease->writer->CanAppend(frame.data.size())) {
+      continue;
     }
+    if (!most_recent || lease->last_sequence > most_recent->last_sequence) most_recent = lease;
+    if (!least_loaded || get_load(*lease) < get_load(*least_loaded)) least_loaded = lease;
   }
   const auto has_backlog = [this](const OpenChunk& lease) {
     return lease.writer->GetPendingBytes() >= context_.write_tuning.min_stripe_backlog_bytes;
   };
   if (!most_recent || !has_backlog(*most_recent)) return most_recent;
   // A stripe also ends with its chunk.
-  if (most_recent->last_sequence + 1 == frame.sequence && stripe_bytes_ < min_stripe_bytes_) {
+  if (most_recent->last_sequence + 1 == frame.sequence && stripe_bytes_ < plan.stripe_bytes) {
     return most_recent;
   }
-  // Narrows by one chain for each stripe.
-  if (leases_.size() > max_chain_count_ && least_loaded != most_recent) {
-    std::erase(leases_, most_recent);
-    return least_loaded;
+  if (has_backlog(*least_loaded) && leases_.size() < plan.chain_count) {
+    // On a busy cluster, another chain would only take the share of other streams.
+    const std::optional<bool> is_congested = most_recent->writer->GetCongestion();
+    if (!is_congested) return std::nullopt;
+    if (!*is_congested) {
+      RACKFS_COVERAGE_PROBE("write.striped");
+      return nullptr;
+    }
   }
-  if (!has_backlog(*least_loaded) || leases_.size() >= max_chain_count_) return least_loaded;
-  // On a busy cluster, another chain would only take the share of other streams.
-  const std::optional<bool> is_congested = most_recent->writer->GetCongestion();
-  if (!is_congested) return std::nullopt;
-  if (*is_congested) return least_loaded;
-  RACKFS_COVERAGE_PROBE("write.striped");
-  return nullptr;
+  // Commits are in file order, so a stripe that waited for a slow chain would delay all later ones.
+  if (plan.chain_count > 1 && least_loaded->writer->IsWindowFull()) return std::nullopt;
+  // Narrows by one chain for each stripe.
+  if (leases_.size() > plan.chain_count && least_loaded != most_recent) {
+    std::erase(leases_, most_recent);
+  }
+  return least_loaded;
 }
 
 // Includes the committed bytes, so that it does not decrease at a commit.

@@ -25,15 +25,15 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
 
   explicit WritePipeline(ClientContext& context) : context_(context), progress_(context.runtime) {}
 
-  // A sequence that arrives faster than one chain takes it is striped over up to `chain_count`.
-  void SetStriping(size_t chain_count, uint64_t stripe_bytes) {
-    max_chain_count_ = chain_count;
-    min_stripe_bytes_ = stripe_bytes;
-  }
+  // Lets a sequence that arrives faster than one chain takes it use the chains of its WritePlan.
+  void EnableStriping() { may_stripe_ = true; }
 
   // Large buffers are sent without a copy. Small ones are collected until they fill a frame.
   // Frames are collected until they fill a burst, or a call waits for them.
   void AddData(const Buffer& data);
+
+  // Starts to write the bytes that are being collected.
+  void SendCollectedBytes();
 
   // Returns false if the first `byte_count` (at most kMaxAtomicWriteBytes) of the uncommitted bytes
   // are still being written at `deadline`. Returns true also after a failure.
@@ -92,7 +92,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   absl::Status ReclaimFailedFrames();
   // Returns the first frame for which none of `leases_` is suitable, or null.
   const Frame* PlaceFrames();
-  // Returns null if `frame` needs another chunk, and nullopt if that depends on a pending credit.
+  // Returns null if `frame` needs another chunk, and nullopt if it must wait for a credit or for a
+  // chain.
   std::optional<std::shared_ptr<OpenChunk>> ChooseChunk(const Frame& frame);
   uint64_t GetAcknowledgedBytes() const;
 
@@ -104,8 +105,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   void RewriteFrames(std::optional<ChunkId> chunk_id, const absl::Status& cause);
 
   ClientContext& context_;
-  size_t max_chain_count_ = 1;
-  uint64_t min_stripe_bytes_ = 0;
+  bool may_stripe_ = false;
   ConditionVariable progress_;
   absl::Status status_;
   bool is_dispatcher_running_ = false;
@@ -128,6 +128,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   Semaphore::Permit idle_permit_;
   // The bytes that have gone to one chunk in a row.
   uint64_t stripe_bytes_ = 0;
+  // Counts a frame again if it is written to another chunk.
+  uint64_t placed_bytes_ = 0;
 };
 
 // Writes `parts`, at most kMaxAtomicWriteBytes in all, and commits them to `target` in one step.

@@ -229,13 +229,22 @@ class OverloadTest : public ClientCoreTest {
   OverloadTest() : ClientCoreTest(MakeSmallCluster()) {}
 };
 
+// The bytes after the flush have no credit, so a server can refuse them.
+Task<absl::StatusOr<FileInfo>> WriteWithShortLastBurst(std::shared_ptr<StreamWriter> writer,
+                                                       Buffer data) {
+  CO_RETURN_IF_ERROR(co_await writer->Write(data.Slice(0, kWriteBurstBytes)));
+  CO_RETURN_IF_ERROR((co_await writer->Flush()).status());
+  CO_RETURN_IF_ERROR(co_await writer->Write(data.Slice(kWriteBurstBytes)));
+  co_return co_await writer->Close({});
+}
+
 TEST_F(OverloadTest, RefusedFramesAreResentToTheSameChunk) {
   const Buffer data = GenerateData(12 * kMiB);
   std::vector<Promise<absl::StatusOr<FileInfo>>> results;
   results.reserve(10);
   for (int index = 0; index < 10; ++index) {
-    results.push_back(
-        StartInBackground(core_.WriteFile({.path = absl::StrFormat("/file%d", index)}, data)));
+    results.push_back(StartInBackground(WriteWithShortLastBurst(
+        core_.CreateFile({.path = absl::StrFormat("/file%d", index)}), data)));
   }
   for (const auto& result : results) ASSERT_OK(WaitForResult(result));
 

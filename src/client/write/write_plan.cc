@@ -9,6 +9,7 @@ namespace rackfs {
 namespace {
 
 // A new stream may use this many chains for two stripes each before its rate justifies them.
+// Meanwhile, a new client on idle servers gets as many for each chain that its rate fills.
 constexpr size_t kInitialChainCount = 4;
 
 // All streams of a client together buffer this much of their rate in the memory of wide transfers,
@@ -17,7 +18,7 @@ constexpr double kMaxWindowSeconds = 2;
 
 // The stripes of all chains fill this part of the window. The rest covers syncs, commits and slow
 // chains.
-constexpr double kStripeWindowFraction = 2.0 / 3;
+constexpr double kStripeWindowFraction = 0.4;
 
 // After the last byte is accepted, the chains finish their stripes one after the other. Short
 // stripes at the start of a stream keep that below 1 / (2 * kTailFactor) of its duration.
@@ -41,6 +42,10 @@ size_t ComputeClientWidth(ClientContext& context) {
   size_t width = path.GetWidth(rate, kMinChainUtilization);
   if (!send_window.HasRecentCongestion()) {
     width = std::min(width + kProbingChainCount, path.GetWidth(rate, kMinChainUtilization / 2));
+    if (send_window.GetRate().GetDeliveredBytes() <
+        2 * kInitialChainCount * context.write_tuning.min_stripe_bytes) {
+      width = std::max(width, path.GetWidth(rate, 1.0 / kInitialChainCount));
+    }
   }
   const auto disk_count = static_cast<double>(context.chunk_pool.GetClusterDiskCount());
   if (!(send_window.HasSlowSyncs() || path.IsLimitedByServers()) || disk_count == 0) return width;
