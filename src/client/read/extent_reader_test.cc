@@ -190,6 +190,17 @@ TEST_F(ExtentReaderTest, StreamLeavesAReplicaWithASlowLink) {
   }
 }
 
+TEST_F(ExtentReaderTest, FirstStreamOfAClientLeavesAReplicaWithASlowLink) {
+  world_.GetHost(replicas_[0].server_name).GetInterface().egress.bytes_per_second = 375'000;
+  for (int index = 0; index < 12; ++index) {
+    const ClientNode client = cluster_.StartClient(absl::StrCat("reader", index));
+    const TimePoint start_time = world_.GetTime();
+    ASSERT_OK(client.RunTask(client.core->ReadFile("/file")));
+    EXPECT_LT(GetSecondsSince(start_time), 1.5);
+    world_.RunFor(15s);
+  }
+}
+
 TEST_F(ExtentReaderTest, ReadDoesNotTimeOutWhileASlowLinkDeliversData) {
   const ClientNode client = cluster_.StartClient("other", 10s);
   world_.GetHost("other").GetInterface().ingress.bytes_per_second = 100'000;

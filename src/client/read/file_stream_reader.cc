@@ -195,7 +195,8 @@ class FileStreamReader : public StreamReader,
     ExtentReader::Result result =
         co_await replicas->ReadRange(range.offset, range.length, fetch->route);
     if (const std::shared_ptr<FileStreamReader> stream = weak_stream.lock()) {
-      stream->window_.FinishFetch(*fetch, result.data.size());
+      stream->window_.FinishFetch(*fetch, result.data.size(),
+                                  context.cache_reader.IsPopular(stream->GetFileInfo().file_id));
       if (stream->window_.IsWide() && result.status.ok()) stream->ReadAhead();
     }
     co_return result;

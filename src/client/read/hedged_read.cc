@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
+#include <span>
 #include <utility>
 
 #include "client/masters/attempt_set.h"
@@ -13,6 +15,8 @@ namespace {
 // Without a hedge token, or for a third attempt, a read waits at least this long.
 constexpr Duration kMinFailoverDelay = 500ms;
 constexpr int kFailoverDelayFactor = 4;
+// Link hedges can start sooner, because ReadHealth limits their number.
+constexpr int kLinkHedgeDelayFactor = 2;
 // However slow reads are, the next replica is tried within this fraction of the client's timeout.
 constexpr int kFailoverTimeoutDivisor = 4;
 // A hedge has found a faster path if it needs this fraction of the time that its read had waited.
@@ -72,7 +76,10 @@ class HedgedRead {
       return kNoDeadline;
     }
     Duration delay = context_.read_health.GetHedgeDelay(read_.chunk_range.length);
-    if (!is_first_delay_) delay = std::max(kMinFailoverDelay, kFailoverDelayFactor * delay);
+    if (!is_first_delay_) {
+      delay = std::max(kMinFailoverDelay,
+                       (IsWaitingForLink() ? kLinkHedgeDelayFactor : kFailoverDelayFactor) * delay);
+    }
     return delay_start_time_ + std::min(delay, context_.config.timeout / kFailoverTimeoutDivisor);
   }
 
@@ -80,7 +87,7 @@ class HedgedRead {
     return std::ranges::any_of(order_, [this](size_t index) {
       return attempts_.IsPending(index) &&
              context_.rpc.IsReceivingPayloads(read_.extent->replicas(index).address(),
-                                              read_.GetLane());
+                                              lanes_.at(index));
     });
   }
 
@@ -99,9 +106,22 @@ class HedgedRead {
   }
 
   void StartNextAttempt(bool is_link_hedge = false) {
+    ReadHealth& health = context_.read_health;
+    const bool is_retry = started_count_ > 0;
+    // The reads that leave a replica together would otherwise all choose the same one.
+    if (is_retry && started_count_ + 1 < order_.size()) {
+      const std::vector<size_t> ranking = health.RankReplicas(read_.extent->replicas(), 0);
+      const auto remaining = std::span(order_).subspan(started_count_);
+      std::iter_swap(remaining.begin(), std::ranges::min_element(remaining, {}, [&](size_t index) {
+                       return std::ranges::find(ranking, index);
+                     }));
+    }
     const size_t index = order_[started_count_++];
+    const DiskId disk_id = read_.extent->replicas(index).disk_id();
     delay_start_time_ = context_.runtime.GetTime();
-    context_.read_health.RecordStart(read_.extent->replicas(index).disk_id());
+    read_.bypasses_queue = is_retry && health.GetPendingCount(disk_id) > 0;
+    lanes_[index] = read_.GetLane();
+    health.RecordStart(disk_id);
     Task<AttemptResult> attempt = ReadReplica(context_, read_, index);
     attempts_.StartAttempt(
         index, is_link_hedge ? RunLinkHedge(context_, std::move(attempt),
@@ -113,6 +133,8 @@ class HedgedRead {
   ReplicaRead read_;
   std::vector<size_t> order_;
   size_t started_count_ = 0;
+  // Of the latest attempt on each replica.
+  std::map<size_t, uint32_t> lanes_;
   // These are tried again if another attempt stays pending.
   std::vector<size_t> unreachable_indexes_;
   AttemptSet<AttemptResult> attempts_;

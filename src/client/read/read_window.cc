@@ -16,7 +16,7 @@ constexpr double kMaxWindowSeconds = 1;
 // The window of a wide stream must soon reach the next extents. Its pending pieces have a limit of
 // their own, so it adds to no queue.
 constexpr double kMaxWideWindowSeconds = 2;
-constexpr uint64_t kWideGrowthFactor = 8;
+constexpr uint64_t kWideGrowthFactor = 32;
 
 // From this window on, pieces from spinning disks are large, which amortizes a seek but
 // would slow a stream from flash. See journal/spinning-disks.md.
@@ -24,6 +24,14 @@ constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 
 // A repair leaves a spinning disk about 0.6 of its bandwidth for pieces that each need a seek.
 constexpr double kMinDiskUtilization = 0.5;
+
+// A new stream is sized for a multiple of its rate, or it would need four round trips to reach ten
+// disks. That gain falls to one at kStartBytesFactor times WriteTuning::min_wide_read_bytes.
+constexpr double kMaxStartGain = 4;
+constexpr uint64_t kStartBytesFactor = 32;
+// There is no gain if the first pieces stay below this fraction of a path, because their disk or
+// the client's link is then busy.
+constexpr double kMinStartUtilization = 0.3;
 
 // On slower servers, large pieces would delay the next piece of each competing stream for too long.
 constexpr double kMaxPieceSeconds = 0.05;
@@ -84,21 +92,29 @@ ReadWindow::Fetch ReadWindow::StartFetch(DiskId disk_id, uint64_t length) {
   length = std::max(length, kMinChargedBytes);
   pending_bytes_ += length;
   pending_bytes_by_disk_[disk_id] += length;
-  const bool uses_fetch_workers =
-      rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes &&
-      rate_.GetBytesPerSecond() >= kMinFetchWorkerBytesPerSecond;
-  return {{disk_id, uses_fetch_workers}, length, rate_.StartRequest(context_.runtime.GetTime())};
+  // The workers have connections of their own, so a wide stream changes to them early and once.
+  uses_fetch_workers_ = (uses_fetch_workers_ && IsWide()) ||
+                        (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes &&
+                         GetTargetBytesPerSecond() >= kMinFetchWorkerBytesPerSecond);
+  return {{disk_id, uses_fetch_workers_}, length, rate_.StartRequest(context_.runtime.GetTime())};
 }
 
-void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes) {
+void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes, bool is_popular) {
   pending_bytes_ -= fetch.length;
   const auto entry = pending_bytes_by_disk_.find(fetch.route.disk_id);
   entry->second -= fetch.length;
   if (entry->second == 0) pending_bytes_by_disk_.erase(entry);
   rate_.FinishRequest(fetch.request, received_bytes, context_.runtime.GetTime());
-  if (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes) {
+  if (rate_.GetDeliveredBytes() <= 2 * context_.write_tuning.min_wide_read_bytes) {
+    has_fast_start_ |= rate_.GetBytesPerSecond() >=
+                       kMinStartUtilization * context_.read_health.GetPath().GetBytesPerSecond();
+  }
+  if (is_popular) {
+    // Consecutive pieces come from different servers anyway, and their queues are long.
+    SetWidth(1);
+  } else if (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes) {
     SetWidth(
-        context_.read_health.GetPath().GetWidth(rate_.GetBytesPerSecond(), kMinDiskUtilization));
+        context_.read_health.GetPath().GetWidth(GetTargetBytesPerSecond(), kMinDiskUtilization));
   }
   LimitWindow();
 }
@@ -111,13 +127,23 @@ void ReadWindow::RecordWait(uint64_t length) {
 void ReadWindow::LimitWindow() {
   // Before the first piece has ended, there is no rate.
   if (rate_.GetDeliveredBytes() == 0) return;
-  const auto rate_bytes = static_cast<uint64_t>(
-      rate_.GetBytesPerSecond() * (IsWide() ? kMaxWideWindowSeconds : kMaxWindowSeconds));
+  const auto rate_bytes =
+      static_cast<uint64_t>(IsWide() ? GetTargetBytesPerSecond() * kMaxWideWindowSeconds
+                                     : rate_.GetBytesPerSecond() * kMaxWindowSeconds);
   const uint64_t memory_bytes =
       kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
   // A piece starts anywhere within the window, so a fraction would admit another one.
   window_bytes_ = std::max(
       kFrameBytes, std::min({window_bytes_, memory_bytes, rate_bytes}) / kFrameBytes * kFrameBytes);
+}
+
+double ReadWindow::GetTargetBytesPerSecond() const {
+  const double rate = rate_.GetBytesPerSecond();
+  if (!has_fast_start_ || context_.read_health.PrefersLargeReads()) return rate;
+  const auto start_bytes =
+      static_cast<double>(kStartBytesFactor * context_.write_tuning.min_wide_read_bytes);
+  return rate * std::clamp(start_bytes / static_cast<double>(rate_.GetDeliveredBytes()), 1.0,
+                           kMaxStartGain);
 }
 
 uint64_t ReadWindow::GetLargePieceBytes() const {
@@ -127,8 +153,13 @@ uint64_t ReadWindow::GetLargePieceBytes() const {
 }
 
 uint64_t ReadWindow::GetMaxDiskBytes() const {
-  return kDiskPieceCount * GetLargePieceBytes() +
-         context_.read_health.GetPath().GetRoundTripBytes();
+  const PathEstimator& path = context_.read_health.GetPath();
+  // A longer queue for a distant disk would only wait for the connection, which may be a slow one.
+  const bool is_limited_by_round_trip =
+      path.GetBytesPerSecond() < path.GetConfiguredBytesPerSecond() &&
+      !context_.read_health.HasSeeks();
+  if (is_limited_by_round_trip) return 2 * path.GetRoundTripBytes() + kFrameBytes;
+  return kDiskPieceCount * GetLargePieceBytes() + path.GetRoundTripBytes();
 }
 
 void ReadWindow::SetWidth(size_t width) {

@@ -44,12 +44,15 @@ class ReadWindow {
   std::optional<DiskId> ChooseDisk(const proto::LocatedExtent& extent);
 
   Fetch StartFetch(DiskId disk_id, uint64_t length);
-  void FinishFetch(const Fetch& fetch, uint64_t received_bytes);
+  // `is_popular` is true if the file is read from cache servers.
+  void FinishFetch(const Fetch& fetch, uint64_t received_bytes, bool is_popular);
 
   // Records that the application has to wait for a piece of `length` bytes.
   void RecordWait(uint64_t length);
 
  private:
+  // Returns the rate for which the width and the window of a wide stream are sized.
+  double GetTargetBytesPerSecond() const;
   uint64_t GetLargePieceBytes() const;
   uint64_t GetMaxDiskBytes() const;
   void LimitWindow();
@@ -58,6 +61,8 @@ class ReadWindow {
   ClientContext& context_;
   RateEstimator rate_;
   size_t width_ = 1;
+  bool has_fast_start_ = false;
+  bool uses_fetch_workers_ = false;
   uint64_t window_bytes_;
   uint64_t pending_bytes_ = 0;
   absl::btree_map<DiskId, uint64_t> pending_bytes_by_disk_;

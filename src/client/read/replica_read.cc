@@ -36,7 +36,7 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_offset(chunk_offset);
   request.set_length(length);
   request.set_accepts_redirect(read.accepts_redirect);
-  request.set_is_continuation(read.is_continuation && read.GetLane() == kLargeReadLane);
+  request.set_is_continuation(read.is_continuation && read.GetLane() != kSmallReadLane);
   ReadHealth& health = context.read_health;
   const TimePoint start_time = context.runtime.GetTime();
   const Duration hedge_delay = health.GetHedgeDelay(length);

@@ -8,7 +8,8 @@ namespace rackfs {
 // A read of at most kMaxFrameBytes, which any replica of `extent` can serve.
 struct ReplicaRead {
   uint32_t GetLane() const {
-    return chunk_range.length <= kBlockBytes ? kSmallReadLane : kLargeReadLane;
+    if (chunk_range.length <= kBlockBytes) return kSmallReadLane;
+    return bypasses_queue ? kRetryReadLane : kLargeReadLane;
   }
 
   ExtentPointer extent;
@@ -17,6 +18,8 @@ struct ReplicaRead {
   bool uses_fetch_workers = false;
   // An earlier read of the same operation has succeeded.
   bool is_continuation = false;
+  // The read must not wait on its connection behind the read-ahead that has followed it.
+  bool bypasses_queue = false;
   // Multiplies the timeout of each call.
   int timeout_factor = 1;
   // May be null. True once any replica has answered.

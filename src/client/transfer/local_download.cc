@@ -9,6 +9,7 @@
 #include "client/transfer/local_file.h"
 #include "client/transfer/local_partial_file.h"
 #include "client/transfer/path_transfers.h"
+#include "client/transfer/pipe_writer.h"
 
 namespace rackfs {
 namespace {
@@ -64,10 +65,11 @@ Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, int de
       std::move(options), [=](Client& client, const TransferOptions& options) {
         const LocalFile output = LocalFile::FromDescriptor(descriptor, options.stop_token);
         output.EnlargePipeBuffer();
+        PipeWriter writer(output);
         BlockingExecutor executor(ClientLoop::FromClient(client), options.stop_token);
-        return BlockingExecutor::RunTransfer(DownloadToStream(
-            {executor, options}, file, range,
-            [&](std::string_view bytes) { return output.WriteBytes(bytes, std::nullopt); }));
+        return BlockingExecutor::RunTransfer(
+            DownloadToStream({executor, options}, file, range,
+                             [&](std::string_view bytes) { return writer.WriteBytes(bytes); }));
       });
 }
 

@@ -62,9 +62,10 @@ class LocalFile {
   // If the descriptor is a pipe, enlarges its buffer to reduce the number of context switches.
   void EnlargePipeBuffer() const;
 
- private:
+  // Waits until poll(2) reports `event`, or returns Cancelled after a stop request.
   absl::Status WaitForEvent(short event) const;
 
+ private:
   int descriptor_;
   std::string name_;
   std::stop_token stop_token_;
