@@ -23,10 +23,15 @@ namespace {
 constexpr unsigned kSeedTimeoutSeconds = 600;
 
 const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
-    {"default", DrawDefaultScenario},         {"three-masters", DrawThreeMasterScenario},
-    {"even-masters", DrawEvenMasterScenario}, {"parity", DrawParityScenario},
-    {"restore", DrawRestoreScenario},         {"rollback", DrawRollbackScenario},
-    {"streams", DrawStreamScenario},          {"large", DrawLargeScenario}};
+    {"default", DrawDefaultScenario},
+    {"three-masters", DrawThreeMasterScenario},
+    {"even-masters", DrawEvenMasterScenario},
+    {"parity", DrawParityScenario},
+    {"restore", DrawRestoreScenario},
+    {"rollback", DrawRollbackScenario},
+    {"streams", DrawStreamScenario},
+    {"large", DrawLargeScenario},
+    {"wide", DrawWideScenario}};
 
 struct Arguments {
   uint64_t first_seed = 0;

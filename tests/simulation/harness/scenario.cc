@@ -176,6 +176,28 @@ Scenario DrawLargeScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawWideScenario(uint64_t seed) {
+  SeededRandom random(seed);
+  Scenario scenario = DrawScenario(seed);
+  SimulatedClusterOptions& cluster = scenario.cluster;
+  cluster.rack_count = random.GetInRange(5, 7);
+  cluster.chunkservers_per_rack = 3;
+  cluster.chunkserver.treats_all_reads_as_popular = seed % 2 == 0;
+  cluster.master.control.initial_feature_level = kMaxFeatureLevel;
+  cluster.master.chunk_bytes = random.ChooseValue({1, 4, 4}) * kMiB;
+  cluster.write_tuning = DrawWriteTuning(random);
+  cluster.write_tuning.window_bytes = 4 * kMiB;
+  cluster.write_tuning.min_wide_read_bytes = random.GetLogUniform(kMiB);
+  if (std::ranges::count(scenario.faults.kinds, FaultKind::kLoseRack) == 0) {
+    scenario.faults.kinds.push_back(FaultKind::kLoseRack);
+  }
+  scenario.max_data_bytes = scenario.max_record_bytes = 2'000;
+  scenario.namespace_weight = 1;
+  scenario.transfer_weight = 0;
+  scenario.wide_file_weight = 12;
+  return scenario;
+}
+
 Scenario DrawParityScenario(uint64_t seed) {
   Scenario scenario = seed % 2 == 0 ? DrawRestoreScenario(seed) : DrawScenario(seed);
   scenario.cluster.rack_count = std::max<size_t>(scenario.cluster.rack_count, 5);

@@ -30,6 +30,7 @@ struct Scenario {
   size_t record_weight = 1;
   size_t append_weight = 1;
   size_t transfer_weight = 0;
+  size_t wide_file_weight = 0;
   // Requires a single worker and no faults.
   size_t sequential_weight = 0;
 
@@ -71,6 +72,10 @@ Scenario DrawStreamScenario(uint64_t seed);
 
 // Like DrawScenario(), with 7 to 12 racks, up to four zones and up to 12 disks in a server.
 Scenario DrawLargeScenario(uint64_t seed);
+
+// Like DrawScenario(), with striped writes, wide reads and the loss of a rack. For an even `seed`,
+// all reads use the temporary copies of cache servers.
+Scenario DrawWideScenario(uint64_t seed);
 
 // Enough servers for parity, which must then replace destroyed members. Even seeds restore backups.
 Scenario DrawParityScenario(uint64_t seed);

@@ -58,6 +58,7 @@ class Simulation {
     }
     AddWorkload(CreateAppendWorkload(context_), scenario.append_weight);
     AddWorkload(CreateTransferWorkload(context_), scenario.transfer_weight);
+    AddWorkload(CreateWideFileWorkload(context_), scenario.wide_file_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
   }
 

@@ -101,6 +101,10 @@ std::unique_ptr<Workload> CreateSmallFileWorkload(WorkloadContext& context);
 // Streaming appends by one writer for each file, and concurrent reads of the growing files.
 std::unique_ptr<Workload> CreateAppendWorkload(WorkloadContext& context);
 
+// Streams that create, append to and overwrite a few files of several chunks, with snapshots and
+// whole reads.
+std::unique_ptr<Workload> CreateWideFileWorkload(WorkloadContext& context);
+
 // Uploads and downloads of a few shared paths with random thresholds, which are paused, stopped,
 // aborted and repeated concurrently while their sources change.
 std::unique_ptr<Workload> CreateTransferWorkload(WorkloadContext& context);
