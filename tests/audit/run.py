@@ -70,6 +70,7 @@ def audit_local_cluster(environment, duration_seconds):
             injector.inject_faults(deadline)
         injector.destroy_rack()
         recorder.record_final_state(environment)
+        cluster.record_cache_hits()
         record_disk_audit(environment, cluster, history)
 
 

@@ -70,6 +70,19 @@ def create_record():
               results=[{"exit_status": 75}])
     add_event("download", "download", path="/large", is_final=True, tokens=["l1", "l2"],
               results=[{"exit_status": 0}])
+
+    def add_wide_event(name, event_type, path, exit_status=0, **fields):
+        add_event(name, event_type, path=path, exit_status=exit_status, **fields)
+
+    add_wide_event("wide creation", "wide_write", "/w", block_index=0, tokens=["w1", "w2"])
+    add_wide_event("wide append", "wide_write", "/w", block_index=2, tokens=["w3"])
+    add_wide_event("wide snapshot", "wide_write", "/s", source="/w")
+    add_wide_event("wide overwrite", "wide_write", "/w", block_index=1, tokens=["w4"])
+    add_wide_event("wide read", "wide_read", "/w", is_final=False, tokens=["w1", "w4", "w3"])
+    add_wide_event("stopped overwrite", "wide_write", "/w", 1, block_index=1, tokens=["w5", "w6"])
+    add_wide_event("torn read", "wide_read", "/w", is_final=True, tokens=["w1", "w5"],
+                   corrupt_offset=200)
+    add_wide_event("snapshot read", "wide_read", "/s", is_final=True, tokens=["w1", "w2", "w3"])
     return events
 
 
@@ -81,6 +94,15 @@ def create_replicas(**third_replica_fields):
 
 # The check that must fail, the name of an event, and the fields that are replaced in it.
 ALTERATIONS = [
+    ("wide_files", "wide read", {"tokens": ["w1", "w2", "w3"]}),
+    ("wide_files", "wide read", {"tokens": ["w1", "w4"]}),
+    ("wide_files", "wide read", {"tokens": ["w1"], "corrupt_offset": 100}),
+    ("wide_files", "wide read", {"tokens": ["w4"], "exit_status": 75}),
+    ("wide_files", "wide read", {"exit_status": None}),
+    ("wide_files", "torn read", {"tokens": []}),
+    ("wide_files", "stopped overwrite", {"exit_status": 75}),
+    ("wide_files", "snapshot read", {"tokens": ["w1", "w4", "w3"]}),
+    ("wide_files", "snapshot read", {"tokens": [], "exit_status": 75}),
     ("transfers", "download", {"tokens": ["l1", "l4"]}),
     ("transfers", "download", {"tokens": ["l3", "l4"]}),
     ("transfers", "download", {"corrupt_offset": 200}),

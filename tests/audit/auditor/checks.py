@@ -158,6 +158,53 @@ def check_transfers(events):
                               "acknowledged transfer left no file:", download)
 
 
+def replace_blocks(tokens, write, block_count):
+    """Returns `tokens` after the first `block_count` blocks of `write`."""
+    index = write["block_index"]
+    return [*tokens[:index], *write["tokens"][:block_count], *tokens[index + block_count:]]
+
+
+def list_wide_versions(writes, path, time):
+    """Returns the lists of tokens that `path` may have at `time`, and None if it may be absent.
+
+    Only the last change of a file can be unacknowledged."""
+    versions = [None]
+    for write in select_events(writes, "wide_write", path=path):
+        if write["end"] > time or write["exit_status"] == RETRYABLE_EXIT_STATUS:
+            break
+        if "source" in write:
+            later_versions = list_wide_versions(writes, write["source"], write["end"])
+        elif versions[0] is None:
+            later_versions = [write["tokens"]]
+        else:
+            later_versions = [replace_blocks(versions[0], write, block_count)
+                              for block_count in range(1, len(write["tokens"]) + 1)]
+        versions = later_versions[-1:] if write["exit_status"] == 0 else versions + later_versions
+    return versions
+
+
+def check_wide_files(events):
+    writes = select_events(events, "wide_write")
+    reads = select_events(events, "wide_read")
+    for command in writes + reads:
+        yield require(command["exit_status"] in (0, 1, RETRYABLE_EXIT_STATUS),
+                      "command hung or crashed:", command)
+    for read in reads:
+        versions = list_wide_versions(writes, read["path"], read["end"])
+        tokens = read["tokens"]
+        is_whole = read["exit_status"] == 0 and read.keys().isdisjoint(
+            ("partial_token", "corrupt_offset"))
+        is_correct = any(tokens == (version if is_whole else (version or [])[:len(tokens)])
+                         for version in versions)
+        if not is_whole and (read["exit_status"] == 0 or "corrupt_offset" in read):
+            # Only an unacknowledged stream can have stopped inside a block.
+            is_correct &= any(version and len(tokens) < len(version) and (
+                version[len(tokens)] not in (versions[0] or version)) for version in versions)
+        yield require(is_correct, "read returned another content than was written:", read)
+        if read["is_final"] and None not in versions:
+            yield require(read["exit_status"] == 0, "file is unreadable at the end:", read)
+
+
 def check_failover_time(events):
     """Bounds each interval without a namespace change. A new fault restarts the interval."""
     if select_events(events, "expected_outage"):
@@ -293,5 +340,5 @@ CHECKS = {
         check_linearizability, check_refusal_has_no_effect, check_failover_time, check_repair,
         check_three_racks, check_scrub, check_no_false_death, check_no_hang,
         check_documented_errors, check_no_crash, check_team_isolation, check_retention,
-        check_quota, check_trash, check_transfers, check_no_false_report)
+        check_quota, check_trash, check_transfers, check_no_false_report, check_wide_files)
 }

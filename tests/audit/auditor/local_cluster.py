@@ -1,11 +1,14 @@
 """A cluster whose racks are ext4 images with a write cache. Needs root, and private namespaces."""
 
 import dataclasses
+import http.client
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
+import tomllib
 from pathlib import Path
 
 from .recorder import wait_until
@@ -117,6 +120,21 @@ class LocalCluster:
         self._stop_processes(nodes)
         for rack in racks:
             self._remount_rack(rack)
+
+    def record_cache_hits(self):
+        """Records the bytes that the running chunkservers have served from memory."""
+        hit_bytes = 0
+        for node in self.select_nodes(role="chunkserver"):
+            if node.process is None:
+                continue
+            address = tomllib.loads(node.config_file.read_text())["http_address"]
+            connection = http.client.HTTPConnection(address)
+            connection.request("GET", "/metrics")
+            hit_bytes += sum(map(float, re.findall(
+                rb"^rackfs_chunkserver_cache_hit_bytes_total (\S+)",
+                connection.getresponse().read(), re.MULTILINE)))
+            connection.close()
+        self._history.write_event("cache", hit_bytes=int(hit_bytes))
 
     def erase_disk(self, node):
         shutil.rmtree(node.data_directory)

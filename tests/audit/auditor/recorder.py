@@ -11,13 +11,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import interfaces, transfers, workloads
+from . import interfaces, transfers, wide_files, workloads
 from .client import Client
 from .history import HistoryWriter, load_events, select_events
 
 DIRECTORIES = (
     "namespace", "register", "records", "snapshot", "object", "stream", "trash", "probe", "burst",
-    "isolation", "retention", "temporary", "transfer",
+    "isolation", "retention", "temporary", "transfer", "wide",
 )
 HEALTH_TIMEOUT_SECONDS = 180
 # Of stopping a library client in the middle of an operation.
@@ -160,6 +160,7 @@ def record_workloads(environment, duration_seconds, has_faulty_mount=False):
             (workloads.run_failover_probe, Client(environment, "probe")),
             (workloads.run_bursts, Client(environment, "burst")),
             (transfers.run_transfers, environment, Client(environment, "transfer")),
+            (wide_files.run_wide_files, environment, Client(environment, "wide")),
             (workloads.run_status_monitor, environment,
              HistoryWriter(environment.output_directory, "status")),
             (workloads.run_load_monitor, HistoryWriter(environment.output_directory, "load")),
@@ -217,6 +218,7 @@ def record_final_state(environment):
     client = Client(environment, "final")
     client.execute_until_answered("probe", "list", f"{client.root}/probe")
     transfers.record_final_downloads(environment, client, events)
+    wide_files.record_final_reads(environment, client, events)
     process = environment.run_as_administrator(
         "fsck", client.root, "--deep", "--json", hang_timeout_seconds=600)
     history.write_event(

@@ -4,7 +4,7 @@ import collections
 import itertools
 
 from .checks import CHECKS
-from .history import load_events, select_events
+from .history import group_events, load_events, select_events
 
 INTERFACES = ("library", "cli", "s3", "mount")
 MAX_PRINTED_VIOLATION_COUNT = 4
@@ -29,6 +29,11 @@ def describe_run(events):
     yield f"longest interval without a namespace change, including outages: {gap:.1f} s"
     dead = {name for status in select_events(events, "status") for name in status["dead_servers"]}
     yield f"servers that were reported dead: {', '.join(sorted(dead)) or 'none'}"
+    layouts = group_events(select_events(events, "wide_layout"), "path").values()
+    compacted_count = sum(items[0]["chunk_ids"] != items[-1]["chunk_ids"] for items in layouts)
+    yield f"wide files and their snapshots: {len(layouts)}, of which compacted {compacted_count}"
+    for cache in select_events(events, "cache"):
+        yield f"MiB from the caches of the last servers: {cache['hit_bytes'] >> 20 or 'not run'}"
     if loads := select_events(events, "load"):
         averages = [load["average"] for load in loads]
         yield (f"load average {min(averages):.0f} to {max(averages):.0f}, longest scheduling delay "
