@@ -3,12 +3,14 @@
 import filecmp
 import functools
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from local_cluster import BINARY, BLOCK_BYTES, GIB, KIB, MIB, generate_blocks
 
+DEFAULT_MEMORY_BYTES = GIB
 MEMORY_OPTION_BYTES = 256 * MIB
 MAX_OVERHEAD_BYTES = 256 * MIB
 MAX_CLIENT_MEMORY_BYTES = MEMORY_OPTION_BYTES + MAX_OVERHEAD_BYTES
@@ -21,11 +23,14 @@ def has_thread_sanitizer():
 
 
 def start_measured_command(cluster, *arguments, memory_bytes=MEMORY_OPTION_BYTES, **options):
-    """Runs under time(1), because a direct child would inherit the peak memory of this process."""
+    """Runs under time(1), because a direct child would inherit the peak memory of this process.
+
+    If `memory_bytes` is None, the command has its default memory."""
+    memory_option = [f"--memory={memory_bytes}"] if memory_bytes else []
     process = subprocess.Popen(
-        ["/usr/bin/time", "--format=%M", BINARY, *arguments, f"--memory={memory_bytes}"],
+        ["/usr/bin/time", "--format=%M", BINARY, *arguments, *memory_option],
         env=cluster.environment, stderr=subprocess.PIPE, **options)
-    process.max_memory_bytes = memory_bytes + MAX_OVERHEAD_BYTES
+    process.max_memory_bytes = (memory_bytes or DEFAULT_MEMORY_BYTES) + MAX_OVERHEAD_BYTES
     return process
 
 
@@ -91,8 +96,25 @@ def test_ten_gibibytes_through_pipes(cluster, chunk_bytes):
 
 
 @pytest.mark.large
-def test_wide_transfers_stay_within_their_memory(cluster, chunk_bytes):
-    assert_pipe_round_trip(cluster, 3 * GIB, memory_bytes=GIB)
+def test_wide_transfers_stay_within_the_default_memory(cluster, chunk_bytes):
+    assert_pipe_round_trip(cluster, 3 * GIB, memory_bytes=None)
+
+
+def test_read_ahead_of_a_paused_reader_stays_within_the_default_memory(cluster):
+    cluster.start_nodes(settings={"chunkserver.cache_size": "0B"})
+    upload = start_measured_command(cluster, "put", "-", "/part", stdin=subprocess.PIPE)
+    with upload.stdin:
+        upload.stdin.writelines(generate_blocks(64 * MIB))
+    assert_success_within_memory_limit(upload)
+    cluster.run_command("concat", *["/part"] * 48, "/file")
+
+    download = start_measured_command(cluster, "cat", "/file", stdout=subprocess.PIPE,
+                                      memory_bytes=None)
+    with download.stdout:
+        assert sum(len(download.stdout.read(MIB)) for _ in range(512)) == 512 * MIB
+        time.sleep(2)
+        assert sum(map(len, iter(lambda: download.stdout.read(MIB), b""))) == 2560 * MIB
+    assert_success_within_memory_limit(download)
 
 
 def test_servers_that_compute_checksums_on_threads(cluster, tmp_path):
