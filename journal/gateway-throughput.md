@@ -18,6 +18,9 @@ buffer (19%), before the kernel's copy into that buffer (9%, and 7% for pinning 
 | libfuse's `write_buf` with `splice` | Not built. It needs a pipe above `fs.pipe-max-size` for each thread |
 | **`readv` into a header and a pooled buffer of 1 MiB** | The median `write` of 1 MiB took 481, 382 and 364 µs, against 668, 552 and 472 in alternating runs |
 
+I expected that to matter more. In the simulated 40 servers, a writer that pauses 0, 400, 550 or 800 µs after each MiB gets 860 to 973 MB/s without any trend, because the chains limit it. A reader with those pauses
+gets 1,119 to 1,128, 1,076 to 1,109, 1,074 to 1,082 and 1,037 to 1,039. The copy therefore limits only a faster link or a slower processor.
+
 ## Reads: the benchmark was a limit
 
 The benchmark read the mount with `cat` and the gateway with `curl`, through a pipe into Python, whereas it verifies the library's bytes in the reading process. Without any rackfs:
@@ -64,3 +67,16 @@ A lane is a fifth slower than a thread of its own, so streams share lanes only o
 | 32 cores, where eight threads rarely share | 2.53 to 2.85 | 2.38 to 2.65 |
 
 The servers took 2.5 to 3.3 s/GB in either case. Processors without AVX-512 keep one message for each thread; eight lanes of AVX2, which has no rotation, were not tried.
+
+## Against MinIO
+
+Six servers, the gateway and `curl` share eight cores with other work, and store on tmpfs. rackfs has TLS between its nodes and three copies; MinIO 2025-01-20 has no TLS and writes 4+2. Objects have 10 MB. Medians and ranges of three alternating runs:
+
+| | 5930b213 | With vector MD5, and the faster TLS cipher | MinIO |
+|---|---|---|---|
+| 16 PUTs, CPU s/GiB: all; gateway | 10.5; 3.8 | **6.1**; 2.2 | 6.8; 4.4 |
+| 16 PUTs, MB/s | 360 (346 to 386) | 629 (569 to 1,055) | 834 (697 to 1,203) |
+| 16 GETs, CPU s/GiB: all; gateway | 2.8; 1.2 | **1.9**; 0.8 | 1.9; 1.1 |
+| 16 GETs, MB/s | 1,425 (1,195 to 1,471) | 1,706 (1,506 to 3,684) | 3,585 (2,233 to 4,090) |
+
+The CPU times now match. The rates do not, but their ranges overlap, and they need an idle machine. All large transfers of one key share the loop of one client, which is the likely limit when that thread must compete for a core.

@@ -70,8 +70,10 @@ TEST(Md5WorkersTest, ConcurrentStreamsMatchOpenSslBesideAbandonedOnes) {
       EXPECT_EQ(workers.FinishDigest(*stream), ComputeDigest(Algorithm::kMd5, message.GetView()))
           << "thread_count=" << thread_count << " seed=" << seed;
     };
-    std::vector<std::jthread> callers;
-    for (unsigned seed = 0; seed < 40; ++seed) callers.emplace_back(hash_stream, seed);
+    std::vector<std::jthread> callers(40);
+    for (unsigned seed = 0; seed < callers.size(); ++seed) {
+      callers[seed] = std::jthread(hash_stream, seed);
+    }
   }
 }
 
