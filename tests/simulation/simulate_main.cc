@@ -27,6 +27,7 @@ const std::map<std::string, Scenario (*)(uint64_t seed)> kVariants = {
     {"three-masters", DrawThreeMasterScenario},
     {"even-masters", DrawEvenMasterScenario},
     {"parity", DrawParityScenario},
+    {"cold", DrawColdScenario},
     {"restore", DrawRestoreScenario},
     {"rollback", DrawRollbackScenario},
     {"streams", DrawStreamScenario},

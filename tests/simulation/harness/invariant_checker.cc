@@ -43,6 +43,29 @@ std::vector<ChunkId> ListChunkIds(const ChunkTable& chunks) {
   return chunk_ids;
 }
 
+// Checks the members of `stripe` that have one copy, which must be settled.
+absl::Status CheckColdSpread(const ClusterState& state, const Stripe& stripe) {
+  std::map<std::string, size_t> member_counts;
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    if (!state.GetChunks().FindChunk(chunk_id)->is_single_copy) continue;
+    for (const Replica& replica : state.GetChunks().GetReplicas(chunk_id)) {
+      if (replica.state != ReplicaState::kGood ||
+          !state.GetServers().IsDiskAvailable(replica.disk_index))
+        continue;
+      const ServerRecord& server = state.GetServers().GetServerOfDisk(replica.disk_index);
+      if (++member_counts[server.name] > 1 ||
+          ++member_counts[server.rack] > stripe.max_members_per_rack ||
+          (stripe.max_members_per_zone != 0 &&
+           ++member_counts[server.zone] > stripe.max_members_per_zone)) {
+        return absl::InternalError(
+            absl::StrFormat("cold stripe exceeds its limits: stripe_id=%d chunk_id=%016x server=%s",
+                            stripe.stripe_id, chunk_id, server.name));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
 uint32_t ComputeStateDigest(MetadataState& state) {
   const std::unique_ptr<SnapshotReader> reader = state.CreateSnapshotReader();
   uint32_t digest = 0;
@@ -216,6 +239,10 @@ absl::Status InvariantChecker::AuditChunks(const ClusterState& state,
   for (const ChunkId chunk_id : chunk_ids) {
     const ChunkRecord& chunk = *state.GetChunks().FindChunk(chunk_id);
     if (chunk.length == 0) continue;
+    const Stripe* cold_stripe =
+        state.GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+    // Nothing can rebuild a held member of a removed stripe.
+    if (chunk.is_single_copy && cold_stripe == nullptr && chunk.referenced_bytes == 0) continue;
     std::set<std::string> racks;
     std::string findings;
     for (const Replica& replica : state.GetChunks().GetReplicas(chunk_id)) {
@@ -233,7 +260,10 @@ absl::Status InvariantChecker::AuditChunks(const ClusterState& state,
                             static_cast<int>(replica.state), is_intact,
                             absl::StatusCodeToString(audit.status().code()));
     }
-    if (racks.size() < kReplicaCount) {
+    if (requires_repair && cold_stripe != nullptr && chunk_id == cold_stripe->chunk_ids.back()) {
+      RETURN_IF_ERROR(CheckColdSpread(state, *cold_stripe));
+    }
+    if (racks.size() < chunk.GetCopyCount()) {
       return absl::InternalError(
           absl::StrFormat("chunk_id=%016x length=%d is_sealed=%d replicas:%s", chunk_id,
                           +chunk.length, +chunk.is_sealed, findings));

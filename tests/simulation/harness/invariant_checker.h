@@ -31,6 +31,7 @@ class InvariantChecker {
   absl::Status CheckNewCommitsAreDurable();
 
   // Checks that every chunk has intact, synced replicas in three racks, outside the lost servers.
+  // A cold chunk needs one, within the limits of its stripe.
   absl::Status CheckFullRedundancy();
 
   // Makes the state of restored masters count as the newest.

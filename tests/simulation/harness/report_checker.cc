@@ -57,7 +57,14 @@ absl::Status ReportChecker::CheckStatus(const proto::ClusterStatus& status,
     for (const ChunkSlot slot : chunks.GetInventory(disk).slots) {
       const ChunkId chunk_id = chunks.GetChunkId(slot);
       if (chunks.FindChunk(chunk_id)->length == 0) continue;
-      const size_t rack_count = CountUsableRacks(state, chunk_id);
+      size_t rack_count = CountUsableRacks(state, chunk_id);
+      if (chunks.FindChunk(chunk_id)->is_single_copy) {
+        if (rack_count > 0 ||
+            !state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))
+          continue;
+        // Its stripe may still decode it, but the cluster is degraded.
+        rack_count = kReplicaCount - 1;
+      }
       if (rack_count < kReplicaCount) RACKFS_COVERAGE_PROBE("report.degraded_chunk");
       // No file is unreadable without a parity or vacant member, but the cluster is degraded.
       const size_t min_count = chunks.GetOwner(chunk_id) == kStripeOwner ? kReplicaCount - 1 : 0;

@@ -207,6 +207,25 @@ Scenario DrawParityScenario(uint64_t seed) {
   return scenario;
 }
 
+Scenario DrawColdScenario(uint64_t seed) {
+  SeededRandom random(seed);
+  Scenario scenario = DrawScenario(seed);
+  if (seed % 3 == 0) scenario = DrawRestoreScenario(seed);
+  if (seed % 6 == 1) scenario = DrawRollbackScenario(seed);
+  // The faults destroy up to two racks, which then have at most four members of a stripe.
+  SimulatedClusterOptions& cluster = scenario.cluster;
+  cluster.rack_count = random.ChooseValue({7, 8, 10, 11, 15});
+  cluster.chunkservers_per_rack = cluster.rack_count > 12 ? 1 : 2;
+  cluster.zone_count = cluster.rack_count == 10 ? random.ChooseValue({0, 3, 5}) : 0;
+  cluster.master.control.zone_timeout = random.GetDuration(5s, 40s);
+  cluster.master.control.initial_feature_level = kMaxFeatureLevel;
+  cluster.master.chunk_bytes = kMiB;
+  cluster.master.parity_interval = random.ChooseValue<Duration>({500ms, 2s});
+  scenario.storage_class_weight = 4;
+  scenario.destroys_members = true;
+  return scenario;
+}
+
 Scenario DrawDefaultScenario(uint64_t seed) {
   if (seed % 4 != 0) return DrawScenario(seed);
   Scenario scenario = DrawStreamScenario(seed);

@@ -31,6 +31,8 @@ struct Scenario {
   size_t append_weight = 1;
   size_t transfer_weight = 0;
   size_t wide_file_weight = 0;
+  // Requires enough servers for a cold code.
+  size_t storage_class_weight = 0;
   // Requires a single worker and no faults.
   size_t sequential_weight = 0;
 
@@ -79,6 +81,10 @@ Scenario DrawWideScenario(uint64_t seed);
 
 // Enough servers for parity, which must then replace destroyed members. Even seeds restore backups.
 Scenario DrawParityScenario(uint64_t seed);
+
+// Like DrawParityScenario(), with conversions between the storage classes. Of six seeds, two
+// restore backups and one rolls the masters back.
+Scenario DrawColdScenario(uint64_t seed);
 
 // DrawScenario(), or for every fourth seed a stream scenario in which most syncs are deferred.
 Scenario DrawDefaultScenario(uint64_t seed);

@@ -60,6 +60,7 @@ class Simulation {
     AddWorkload(CreateTransferWorkload(context_), scenario.transfer_weight);
     AddWorkload(CreateWideFileWorkload(context_), scenario.wide_file_weight);
     AddWorkload(CreateSequentialWorkload(context_), scenario.sequential_weight);
+    AddWorkload(CreateStorageClassWorkload(context_), scenario.storage_class_weight);
   }
 
   // The coroutines of the processes refer to the members.
@@ -172,7 +173,7 @@ class Simulation {
     return DestroyMembers();
   }
 
-  // One destroyed member must be readable at once, and two must be rebuilt.
+  // Fewer destroyed members than the parity must be readable at once, and as many must be rebuilt.
   absl::Status DestroyMembers() {
     if (!scenario_.destroys_members) return absl::OkStatus();
     ASSIGN_OR_RETURN(const FileChecksums expected_checksums, ReadAllFiles());
@@ -182,8 +183,7 @@ class Simulation {
     };
     RETURN_IF_ERROR(WaitForCondition(check_is_protected));
     SeededRandom& random = world_.GetRandom();
-    const size_t member_count = random.GetInRange(1, 2);
-    DestroyRandomMembers(cluster_, member_count);
+    const bool is_readable = DestroyRandomMembers(cluster_);
     if (random.DrawBernoulli(0.5)) {
       world_.RunFor(random.GetDuration(0s, 5s));
       if (ServerNode* leader = cluster_.FindLeader()) {
@@ -191,7 +191,7 @@ class Simulation {
         cluster_.StartNode(*leader);
       }
     }
-    if (member_count > 1) RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
+    if (!is_readable) RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
     ASSIGN_OR_RETURN(const FileChecksums checksums, ReadAllFiles());
     if (checksums != expected_checksums) return absl::InternalError("the decoded files differ");
     return WaitForCondition(check_is_protected);

@@ -32,6 +32,20 @@ absl::Status CheckIsEncoded(SimulatedCluster& cluster) {
   if (leader != nullptr) status = leader->master->GetController()->PeekStatus();
   if (!status || status->is_awaiting_server_quorum())
     return absl::InternalError("no confirmed leader reports a status");
+  const proto::ColdStatus& cold = status->cold();
+  // Copies wait for the next backup once one has been started.
+  const bool has_backup = leader->master->GetState()
+                              ->GetClusterState()
+                              .GetBackupHolds()
+                              .GetProgress()
+                              .start_log_index() != 0;
+  if (status->has_cold() &&
+      (!cold.has_scan_age_ms() || cold.bytes_to_encode() + cold.bytes_to_restore() +
+                                          cold.stripes_to_replace() +
+                                          (has_backup ? 0 : cold.bytes_to_reduce()) >
+                                      0)) {
+    return absl::InternalError("a conversion is incomplete: " + cold.ShortDebugString());
+  }
   const proto::ClusterStatus::Parity& parity = status->parity();
   if (!parity.is_counting() && parity.chunks_without_parity() + parity.pending_stripes() +
                                        status->chunks().under_replicated() ==
@@ -43,16 +57,18 @@ absl::Status CheckIsEncoded(SimulatedCluster& cluster) {
                                              status->chunks().ShortDebugString()));
 }
 
-void DestroyRandomMembers(SimulatedCluster& cluster, size_t member_count) {
+bool DestroyRandomMembers(SimulatedCluster& cluster) {
   const StripeTable::Shards& shards =
       cluster.FindLeader()->master->GetState()->GetClusterState().GetStripes().GetShards();
   std::vector<const Stripe*> stripes;
   for (size_t index = 0; index < shards.GetPageCount(); ++index) {
     for (const auto& [stripe_id, stripe] : shards.GetPage(index)) stripes.push_back(&stripe);
   }
-  if (stripes.empty()) return;
   SeededRandom& random = cluster.GetWorld().GetRandom();
+  size_t member_count = random.GetInRange(1, 2);
+  if (stripes.empty()) return true;
   const Stripe& stripe = *random.ChooseElement(stripes);
+  if (stripe.IsCold()) member_count = random.GetInRange(1, stripe.parity_count);
   std::vector<ChunkId> chunk_ids = stripe.chunk_ids;
   for (size_t count = 0; count < member_count; ++count) {
     const ChunkId chunk_id =
@@ -60,6 +76,7 @@ void DestroyRandomMembers(SimulatedCluster& cluster, size_t member_count) {
     std::erase(chunk_ids, chunk_id);
     DeleteReplicaFiles(cluster, chunk_id);
   }
+  return member_count < stripe.parity_count;
 }
 
 }  // namespace rackfs

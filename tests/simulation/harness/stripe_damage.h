@@ -4,12 +4,12 @@
 
 namespace rackfs {
 
-// Returns OK if the leader reports that every sealed chunk has parity, and nothing is degraded or
-// being encoded.
+// Returns OK if the leader reports that every sealed chunk has parity, and nothing is degraded,
+// being encoded or being converted.
 absl::Status CheckIsEncoded(SimulatedCluster& cluster);
 
-// Deletes every replica file of `member_count` members of a random stripe, if there is one. One of
-// them is a data member. Requires CheckIsEncoded().
-void DestroyRandomMembers(SimulatedCluster& cluster, size_t member_count);
+// Deletes every replica file of some members of a random stripe, if there is one: a data member,
+// and at most as many as it has parity. Returns true if they are fewer. Requires CheckIsEncoded().
+bool DestroyRandomMembers(SimulatedCluster& cluster);
 
 }  // namespace rackfs

@@ -109,4 +109,8 @@ std::unique_ptr<Workload> CreateWideFileWorkload(WorkloadContext& context);
 // aborted and repeated concurrently while their sources change.
 std::unique_ptr<Workload> CreateTransferWorkload(WorkloadContext& context);
 
+// Immutable files that are written, copied, read and removed while the storage classes of their
+// directories change. In half of the runs, the files of the other workloads are cold too.
+std::unique_ptr<Workload> CreateStorageClassWorkload(WorkloadContext& context);
+
 }  // namespace rackfs
