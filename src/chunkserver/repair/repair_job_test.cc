@@ -474,6 +474,19 @@ TEST_F(PacingTest, JobsThatShareLittleMemoryKeepTheirRatesAndReadNothingTwice) {
   EXPECT_LT(read_bytes - initial_bytes, 8 * 12 * kMiB * 103 / 100);
 }
 
+// The streams of a stripe pause like this while one of them waits for its disk.
+TEST_F(PacingTest, StreamThatPausesKeepsItsReadAhead) {
+  const TestNode& source = AddPacedNode();
+  const TestNode& destination = AddPacedNode();
+  AddRequest(destination, source, 4e6, 1, 24 * kMiB);
+  world_.GetEvents().ScheduleAfter(2s, [&] { destination.process->Pause(); });
+  world_.GetEvents().ScheduleAfter(5s, [&] { destination.process->Resume(); });
+  const uint64_t& read_bytes = source.disk->GetCounters().read_bytes;
+  const uint64_t initial_bytes = read_bytes;
+  RunRequests(read_bytes);
+  EXPECT_LT(read_bytes - initial_bytes, 24 * kMiB * 103 / 100);
+}
+
 TEST_F(PacingTest, DiskLatencyDoesNotIdleTheLink) {
   const TestNode& source = AddPacedNode();
   const TestNode& destination = AddPacedNode();

@@ -64,6 +64,7 @@ Task<> EncodingJob::EncodeStripe(proto::StripeCode code, std::vector<ChunkId> da
   absl::Status status = co_await StartStripe(std::move(code), std::move(data_chunk_ids));
   if (status.ok()) status = co_await CompleteStripe();
   ReleaseServer();
+  ReleaseStreams();
   if (!status.ok()) co_await RemovePendingStripe(context_, stripe_id_);
   throttle_.RemoveJob(job_id_);
   (status.ok() ? commits : failures).Increment();
@@ -86,6 +87,15 @@ DiskIndex EncodingJob::AssignServer(const DiskList& candidates) {
 void EncodingJob::ReleaseServer() {
   if (const auto server = std::exchange(assigned_server_, std::nullopt))
     computing_servers_.erase(computing_servers_.find(*server));
+}
+
+DiskIndex EncodingJob::AssignStream(DiskIndex disk) {
+  ++throttle_.GetStreamCounts()[disk];
+  return stream_disks_.emplace_back(disk);
+}
+
+void EncodingJob::ReleaseStreams() {
+  for (const DiskIndex disk : std::exchange(stream_disks_, {})) --throttle_.GetStreamCounts()[disk];
 }
 
 void EncodingJob::ChooseEncoder() {
@@ -166,7 +176,7 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
 
 Task<absl::StatusOr<EncodingJob::Checksums>> EncodingJob::RunPhase(Phase phase, DiskIndex disk) {
   proto::ComputeStripeRequest request;
-  CO_ASSIGN_OR_RETURN(*request.mutable_stripe(), ChooseLayout(phase));
+  CO_ASSIGN_OR_RETURN(*request.mutable_stripe(), ChooseLayout(phase, /*is_retry=*/false));
   request.set_disk_id(context_.GetDiskId(disk));
   request.set_stores_parity(phase == Phase::kEncoding);
   const proto::StripeLayout& layout = request.stripe();
@@ -199,12 +209,15 @@ Task<absl::StatusOr<EncodingJob::Checksums>> EncodingJob::RunPhase(Phase phase, 
   co_return Checksums(crc32cs.begin() + data_count, crc32cs.end());
 }
 
-absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const {
+absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase, bool is_retry) {
   ASSIGN_OR_RETURN(const Stripe* const stripe, FindStripe(context_, stripe_id_));
   const std::span<const ChunkId> data_ids = stripe->GetDataChunkIds();
   // Each parity member must contribute to a decoded member, or be compared with the others.
   const std::span<const ChunkId> decoded_ids = data_ids.first(
       phase == Phase::kVerification ? std::min(parity_disks_.size(), data_ids.size()) : 0);
+  ReleaseStreams();
+  for (const DiskList& disks : parity_disks_)
+    AssignStream(phase == Phase::kEncoding ? GetEncoderDisk() : disks.back());
   absl::Status status;
   proto::StripeLayout layout =
       BuildStripeLayout(context_.GetState(), *stripe, [&](ChunkId chunk_id) -> DiskList {
@@ -212,8 +225,12 @@ absl::StatusOr<proto::StripeLayout> EncodingJob::ChooseLayout(Phase phase) const
                 std::ranges::count(parity_chunk_ids_, chunk_id) >
             0)
           return {};
-        const DiskList disks = ListGoodDisks(context_, chunk_id);
-        if (!disks.empty()) return {disks[context_.runtime.GetRandomBelow(disks.size())]};
+        if (DiskList disks = ListGoodDisks(context_, chunk_id); !disks.empty()) {
+          std::swap(disks.front(), disks[context_.runtime.GetRandomBelow(disks.size())]);
+          return {AssignStream(std::ranges::min(disks, {}, [&](DiskIndex disk) {
+            return is_retry ? 0 : throttle_.GetStreamCounts()[disk];
+          }))};
+        }
         status = absl::UnavailableError(
             absl::StrFormat("stripe member has no good replica: chunk_id=%016x", chunk_id));
         return {};
@@ -238,7 +255,8 @@ Task<absl::StatusOr<Response>> EncodingJob::CallWithRate(Method<Request, Respons
   CO_ASSIGN_OR_RETURN(
       const uint64_t rate,
       co_await term_.GetRateQueue().ReserveRate(
-          resources, std::bind_front(&EncodingThrottle::GetRateFraction, &throttle_, job_id_)));
+          resources, std::bind_front(&EncodingThrottle::GetRateFraction, &throttle_, job_id_),
+          throttle_.GetRequestShare()));
   request.set_bytes_per_second(rate);
   absl::StatusOr<Response> reply;
   // After an abort, the request could create a replica whose deletion has already been executed.
@@ -271,7 +289,7 @@ Task<absl::StatusOr<EncodingJob::Checksums>> EncodingJob::ComputeRange(
     if (status.ok()) co_return Checksums(reply->crc32cs().begin(), reply->crc32cs().end());
     if (attempt == kMaxRangeAttemptCount) co_return status;
     co_await context_.Sleep(kRetryInterval);
-    CO_ASSIGN_OR_RETURN(*request.mutable_stripe(), ChooseLayout(phase));
+    CO_ASSIGN_OR_RETURN(*request.mutable_stripe(), ChooseLayout(phase, /*is_retry=*/true));
   }
 }
 

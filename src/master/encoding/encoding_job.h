@@ -54,8 +54,12 @@ class EncodingJob {
   // Reads the whole stripe on the server of `disk`, and returns the CRC of each parity member.
   // Fails unless every data member, whether read or decoded, has its committed CRC.
   Task<absl::StatusOr<Checksums>> RunPhase(Phase phase, DiskIndex disk);
-  // Chooses new sources. Fails if the stripe has been aborted, or a member has no good replica.
-  absl::StatusOr<proto::StripeLayout> ChooseLayout(Phase phase) const;
+  // Chooses new sources, which are the least busy unless `is_retry`. Fails if the stripe has been
+  // aborted, or a member has no good replica.
+  absl::StatusOr<proto::StripeLayout> ChooseLayout(Phase phase, bool is_retry);
+  // Counts a stream of this job on `disk`, until the next call of ReleaseStreams().
+  DiskIndex AssignStream(DiskIndex disk);
+  void ReleaseStreams();
   // Repeats a failed `request`, which must outlive the call, with other sources.
   Task<absl::StatusOr<Checksums>> ComputeRange(Phase phase, DiskIndex disk,
                                                proto::ComputeStripeRequest& request);
@@ -77,6 +81,7 @@ class EncodingJob {
   absl::btree_multiset<ServerIndex>& computing_servers_;
   const Callbacks callbacks_;
   std::optional<ServerIndex> assigned_server_;
+  std::vector<DiskIndex> stream_disks_;
   StripeId stripe_id_ = 0;
   uint64_t parity_length_ = 0;
   std::vector<ChunkId> parity_chunk_ids_;

@@ -10,12 +10,14 @@ namespace {
 constexpr Duration kLimitLifetime = 1s;
 constexpr double kUtilizationWeight = 0.3;
 
-// A job takes the background share of one server's link. The number of jobs for each server falls
-// linearly between these two utilizations.
+// A job takes up to the background share of one server's link. The number of jobs for each server
+// falls linearly between these two utilizations.
 constexpr double kIdleUtilization = 0.15;
 constexpr double kBusyUtilization = 0.35;
-constexpr double kIdleJobsPerServer = 1;
+constexpr double kIdleJobsPerServer = 1.5;
 constexpr double kBusyJobsPerServer = 1.0 / 16;
+// With more, the jobs divide the rate of this many among themselves.
+constexpr double kFullRateJobsPerServer = 0.8;
 // Each job sends about one request a second through the leader.
 constexpr size_t kMaxJobCount = 1024;
 // The streams of a disk share its read-ahead memory. With more, it would mostly seek.
@@ -77,6 +79,12 @@ bool EncodingThrottle::HasFreeSlot() {
          GetPolicyFraction() > 0;
 }
 
+double EncodingThrottle::GetRequestShare() const {
+  const size_t job_count = std::clamp<size_t>(jobs_.size(), 1, job_limit_);
+  return std::min(1.0, kFullRateJobsPerServer * static_cast<double>(server_count_) /
+                           static_cast<double>(job_count));
+}
+
 double EncodingThrottle::GetRateFraction(JobId job_id) {
   RefreshLimit();
   const bool is_active =
@@ -103,6 +111,7 @@ void EncodingThrottle::RefreshLimit() {
   const double weight = context.GetTime() - kLimitLifetime < limit_expiry_ ? kUtilizationWeight : 1;
   limit_expiry_ = context.GetTime() + kLimitLifetime;
   const ClusterCapacity capacity = ComputeCapacity(context);
+  server_count_ = std::max<size_t>(capacity.server_count, 1);
   const proto::ClusterStatus::Traffic& traffic = term_.GetMonitor().GetTraffic();
   const double utilization = static_cast<double>(traffic.client_read() + traffic.client_write()) /
                              static_cast<double>(capacity.bandwidth + 1);

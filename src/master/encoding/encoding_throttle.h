@@ -36,6 +36,13 @@ class EncodingThrottle {
   // Has the encoder or verifier of each running job.
   absl::btree_multiset<ServerIndex>& GetComputingServers() { return computing_servers_; }
 
+  // The number of streams that the running jobs read from or write to each disk.
+  absl::btree_map<DiskIndex, size_t>& GetStreamCounts() { return stream_counts_; }
+
+  // The part of its narrowest resource that one request may reserve. A request needs a rate on each
+  // of its sources, so many slow ones leave less of the budget unused than a few fast ones.
+  double GetRequestShare() const;
+
   // True if another job could transfer now.
   bool HasFreeSlot();
 
@@ -59,9 +66,11 @@ class EncodingThrottle {
   uint64_t pending_parity_bytes_ = 0;
   size_t input_count_ = 0;
   absl::btree_multiset<ServerIndex> computing_servers_;
+  absl::btree_map<DiskIndex, size_t> stream_counts_;
   JobId next_job_id_ = 0;
   // The moving average of the share of the cluster's bandwidth that clients use.
   double client_utilization_ = 0;
+  size_t server_count_ = 1;
   size_t job_limit_ = 1;
   TimePoint limit_expiry_ = TimePoint::min();
 };

@@ -1,5 +1,7 @@
 #include "master/control/repair/rate_queue.h"
 
+#include <algorithm>
+
 namespace rackfs {
 namespace {
 
@@ -15,13 +17,16 @@ constexpr Duration kPollInterval = 100ms;
 }  // namespace
 
 Task<absl::StatusOr<uint64_t>> RateQueue::ReserveRate(ResourceList resources,
-                                                      FractionSource get_fraction) {
-  const double capacity = GetMinCapacity(resources);
+                                                      FractionSource get_fraction,
+                                                      double max_share) {
+  const double capacity = max_share * GetMinCapacity(resources);
   while (true) {
     CO_RETURN_IF_ERROR(context_.CheckActive());
     CO_ASSIGN_OR_RETURN(const double fraction, get_fraction());
     const auto min_rate = static_cast<uint64_t>(capacity * fraction * kMinRateFraction);
-    if (const uint64_t rate = budget_.GetAvailableRate(resources, fraction); rate > min_rate) {
+    const uint64_t rate = std::min(budget_.GetAvailableRate(resources, fraction),
+                                   static_cast<uint64_t>(capacity * fraction));
+    if (rate > min_rate) {
       budget_.ReserveRate(resources, rate);
       co_return rate;
     }

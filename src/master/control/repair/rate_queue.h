@@ -22,8 +22,9 @@ class RateQueue {
   RateQueue(LeaderContext& context, BandwidthBudget& budget) : context_(context), budget_(budget) {}
 
   // Returns a rate that the caller releases with BandwidthBudget::ReleaseRate(). Also fails at the
-  // end of the term.
-  Task<absl::StatusOr<uint64_t>> ReserveRate(ResourceList resources, FractionSource get_fraction);
+  // end of the term. The rate is at most `max_share` of what the narrowest resource allows.
+  Task<absl::StatusOr<uint64_t>> ReserveRate(ResourceList resources, FractionSource get_fraction,
+                                             double max_share = 1);
 
  private:
   LeaderContext& context_;
