@@ -19,6 +19,9 @@ target_link_libraries(repair_benchmark PRIVATE rackfs_simulation)
 add_executable(overload_benchmark overload_benchmark_main.cc)
 target_link_libraries(overload_benchmark PRIVATE rackfs_simulation CLI11::CLI11)
 
+add_executable(parity_benchmark parity_benchmark_main.cc)
+target_link_libraries(parity_benchmark PRIVATE rackfs_simulation CLI11::CLI11)
+
 add_executable(popular_file_benchmark popular_file_benchmark_main.cc)
 target_link_libraries(popular_file_benchmark PRIVATE rackfs_simulation CLI11::CLI11)
 
