@@ -54,7 +54,7 @@ The alternatives were rejected by calculation, and not built.
 | On | 712, 513 | 527–592 | 792–818 | 111–118 | 119–122 |
 
 The cap held in every run. One run with parity had 7 refusals in 15,009 requests, and two without had 2 and 3. One job ran, and committed nothing in the 170 s of a run: at 28 MB/s
-a wide stripe takes over ten minutes. Background writes were 1 to 2 MB/s higher without faults, which fits that rate. Whether parity keeps up on this hardware is not measured.
+a wide stripe takes over ten minutes. Background writes were 1 to 2 MB/s higher without faults, which fits that rate. [With more jobs it did not keep up](stripe-read-ahead.md) at that commit.
 
 ## Keeping up with writes
 
