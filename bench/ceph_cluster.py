@@ -1,4 +1,5 @@
-"""Starts Ceph without authentication. Its pool "benchmark" has three copies in three racks."""
+"""Starts Ceph without authentication. Its pool "benchmark" has three copies in three racks, or is
+erasure-coded."""
 
 import json
 import subprocess
@@ -15,6 +16,22 @@ SETTINGS = {
     "mon_cluster_log_file": "/dev/null", "osd_pool_default_pg_autoscale_mode": "off",
     **{f"auth_{peer}_required": "none" for peer in ("cluster", "service", "client")},
     **{f"debug_{part}": "0/0" for part in ("ms", "osd", "bluestore", "bluefs", "bdev", "rocksdb")}}
+# RS(12,6) with two shards in each of nine racks. No profile can express that.
+ERASURE_PROFILE = ("k=12", "m=6", "plugin=isa", "technique=cauchy")
+ERASURE_RULE = """
+rule racks {
+    id 1
+    type erasure
+    min_size 3
+    max_size 18
+    step set_chooseleaf_tries 50
+    step set_choose_tries 500
+    step take default
+    step choose indep 9 type rack
+    step chooseleaf indep 2 type host
+    step emit
+}
+"""
 
 
 class CephCluster:
@@ -56,14 +73,25 @@ class CephCluster:
         self.start_daemon(command_prefix, "osd", str(index), f"--public-addr={address}",
                           "--crush-location", f"root=default {location}")
 
-    def create_pool(self, osd_count: int, group_count: int) -> None:
+    def create_pool(self, osd_count: int, group_count: int, is_erasure_coded: bool = False) -> None:
         wait_until(lambda: int(self.run_ceph("osd", "stat")["num_up_osds"]) == osd_count,
                    TIMEOUT_SECONDS)
         self.group_count = group_count
-        self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
+        if is_erasure_coded:
+            self.add_erasure_rule()
+        else:
+            self.run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
         self.run_ceph("osd", "pool", "create", "benchmark", group_count, group_count,
-                      "replicated", "racks")
+                      *(("erasure", "cold") if is_erasure_coded else ("replicated",)), "racks")
         wait_until(self.is_clean, TIMEOUT_SECONDS)
+
+    def add_erasure_rule(self) -> None:
+        self.run_ceph("osd", "erasure-code-profile", "set", "cold", *ERASURE_PROFILE)
+        self.run_ceph("osd", "getcrushmap", "--out-file=crush.map")
+        source = self.run_program("crushtool", "--decompile", "crush.map")
+        (self.directory / "crush.txt").write_text(source + ERASURE_RULE)
+        self.run_program("crushtool", "--compile", "crush.txt", "--outfn", "crush.map")
+        self.run_ceph("osd", "setcrushmap", "--in-file=crush.map")
 
     def is_clean(self) -> bool:
         groups = self.run_ceph("status")["pgmap"]

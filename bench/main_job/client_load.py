@@ -73,7 +73,8 @@ class ClientLoad:
             if operation.kind in ("read", "cat"):
                 user_bytes["read_bytes"] += operation.byte_count
             elif operation.kind != "progress":
-                user_bytes["written_bytes"] += 3 * operation.byte_count
+                user_bytes["written_bytes"] += round(
+                    self.system.write_amplification * operation.byte_count)
         read_rate, write_rate = ((totals[key] - byte_count) / seconds / 1e6
                                  for key, byte_count in user_bytes.items())
         seek_count = totals["read_seek_count"] + totals["write_seek_count"]

@@ -21,6 +21,9 @@ REFERENCE_DISK_BANDWIDTH = 150e6
 REFERENCE_SCRUB_RATE = 17e6
 # What fio gets with synced 8 MiB transfers on the reference disk, relative to the model's rate.
 SYNCED_TRANSFER_EFFICIENCY = 122 / 131
+# The code of cold data on ten racks.
+COLD_DATA_COUNT = 12
+COLD_MEMBER_COUNT = 18
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,16 @@ class Hardware:
         uplink_crossings = 1 - 3 / topology.rack_count + 2 * APPEND_FRACTION
         uplink_limit = rack_count * topology.rack_bandwidth / uplink_crossings
         return min(disk_limit, link_share * min(host_limit, uplink_limit))
+
+    def compute_cold_roofline(self, is_degraded: bool) -> float:
+        """Like compute_roofline(), for reads of cold data. A decoded read accesses k + 1 disks."""
+        rack_count = self.topology.rack_count
+        disk_count = (rack_count - is_degraded) * self.get_disks_per_rack()
+        background_share = (REPAIR_SHARE if is_degraded
+                            else self.get_scrub_rate() / self.get_background_bandwidth())
+        access_count = 1 + is_degraded * COLD_DATA_COUNT / rack_count
+        return (disk_count * REQUEST_BYTES / self.get_access_seconds(REQUEST_BYTES)
+                * (1 - background_share) / access_count)
 
     def compute_copy_bound_seconds(self, lost_bytes: int) -> float:
         """Returns the promised repair time without the dead timeout, for an even spread."""

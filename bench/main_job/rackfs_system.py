@@ -1,20 +1,25 @@
 """Any build of rackfs as the system under test, with TLS and default chunks."""
 
 import collections
+import contextlib
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from hardware import EmulatedDisks
-from local_cluster import CommandLine
+from local_cluster import CommandLine, wait_until
 from operations import Report
 from shaped_cluster import ShapedCluster
 from shaped_network import ShapedNetwork
-from storage_system import DEAD_TIMEOUT_SECONDS, TEAM_COUNT, StorageSystem, compile_load_program
+from storage_system import (DEAD_TIMEOUT_SECONDS, MAX_REPAIR_SECONDS, TEAM_COUNT, StorageSystem,
+                            compile_load_program)
 from topology import Host
 
 # Passes take this fraction of the period and follow each other at once, as in scrubber.cc.
 SCRUB_PASS_FRACTION = 0.8
+# Of the size of a replica file to the length of its chunk, if it was written in large records.
+MAX_FILE_OVERHEAD = 1.01
 
 
 def compile_rackfs_load(checkout: Path) -> Path:
@@ -100,6 +105,36 @@ class RackfsSystem(StorageSystem):
         counts = [parity.get("stripes", 0), parity.get("pending_stripes", 0)]
         return {"committed_pending_stripe_counts": counts} if any(counts) else {}
 
+    def convert_files(self, byte_count: int) -> Report:
+        start_time = time.monotonic()
+        self.cluster.run_command("storage-class", "/", "cold")
+        encoding_seconds = 0.0
+        # Each request also lets the last, narrow stripes start.
+        while (result := self.cluster.try_command(
+                "wait-healthy", "--encoded", "--for=0s", "--timeout=3s")).returncode != 0:
+            seconds = time.monotonic() - start_time
+            assert seconds < MAX_REPAIR_SECONDS, result.stderr.decode()
+            cold = self.cluster.get_report("status")["cold"]
+            if not encoding_seconds and cold["stripes"] > 0 and cold["bytes_to_encode"] == 0:
+                encoding_seconds = seconds
+        seconds = time.monotonic() - start_time
+        cold = self.cluster.get_report("status")["cold"]
+        expected_bytes = cold["cold_bytes"] + cold["overhead_bytes"] + 3 * cold["remainder_bytes"]
+        wait_until(lambda: self.measure_stored_bytes() < expected_bytes * MAX_FILE_OVERHEAD)
+        megabytes = cold["cold_bytes"] / 1e6
+        return {"cold_code": cold["code"], "cold_share": round(cold["cold_bytes"] / byte_count, 3),
+                "encoding_mb_per_second": round(megabytes / (encoding_seconds or seconds)),
+                # Includes the reduction to one copy.
+                "conversion_mb_per_second": round(megabytes / seconds)}
+
+    def measure_stored_bytes(self) -> int:
+        byte_count = 0
+        for disk in self.disks.members:
+            for path in (disk.directory / "data/replicas").iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    byte_count += path.stat().st_size
+        return byte_count
+
     def audit_repair(self, lost_rack: str) -> int:
         """Uses the names of the replica files, which a repair sets after its CRC check and sync."""
         lost_chunk_ids = set()
@@ -113,9 +148,13 @@ class RackfsSystem(StorageSystem):
                 elif path.suffix == ".sealed":
                     racks[chunk_id].add(disk.host.get_rack())
                     sealed_lengths[chunk_id] = int(fields[0])
-        lost_chunk_ids &= {extent["chunk_id"] for entry in self.cluster.get_report("ls", "-r", "/")
-                           if entry["type"] == "file"
-                           for extent in self.cluster.get_report("locate", entry["path"])}
-        unrepaired_ids = [chunk_id for chunk_id in lost_chunk_ids if len(racks[chunk_id]) < 3]
-        assert not unrepaired_ids, f"chunks are not in three racks: {unrepaired_ids}"
+        # Nothing is deleted after a conversion, so the files that no extent names are parity.
+        if not self.is_cold:
+            lost_chunk_ids &= {
+                extent["chunk_id"] for entry in self.cluster.get_report("ls", "-r", "/")
+                if entry["type"] == "file"
+                for extent in self.cluster.get_report("locate", entry["path"])}
+        unrepaired_ids = [chunk_id for chunk_id in lost_chunk_ids
+                          if len(racks[chunk_id]) < (1 if self.is_cold else 3)]
+        assert not unrepaired_ids, f"chunks are in too few racks: {unrepaired_ids}"
         return sum(sealed_lengths[chunk_id] for chunk_id in lost_chunk_ids)

@@ -45,6 +45,8 @@ CLIENT_LINK_FACTOR = 10
 # On nearly empty disks, a shorter period would saturate the few that hold data.
 MIN_SCRUB_PERIOD_SECONDS = 60
 SMALL_APPEND_BYTES = 64 * KIB
+# The target of the scenario "cold", which is 80% of its roofline.
+MIN_COLD_REPAIR_RATE = 48e6
 # The number of a rack is one byte of its hosts' addresses.
 MAX_RACK_COUNT = 250
 # A load with any of these violations is not sustained. Ceph does not promise the second group.
@@ -103,6 +105,7 @@ def run_system(name: str, arguments: argparse.Namespace) -> Iterator[StorageSyst
         system = (CephSystem(network, disks) if name == "ceph"
                   else RackfsSystem(network, disks, Path(name).resolve(),
                                     uses_cache=bool(arguments.hot_readers)))
+        system.is_cold = arguments.cold
         assignments = arguments.ceph_set if name == "ceph" else arguments.set
         system.start_cluster(dict(assignment.split("=", 1) for assignment in assignments),
                              max(MIN_SCRUB_PERIOD_SECONDS, disk_bytes / hardware.get_scrub_rate()))
@@ -135,6 +138,8 @@ class Trial:
             yield {"phase": "fault-free", **self.run_step(rate, is_degraded=False)}
         if needs_rack_loss(self.arguments):
             yield from self.lose_rack(self.arguments.degraded)
+        if self.arguments.cold:
+            yield {"phase": "read all files", **self.transfer_all_files("read")}
 
     def load_one_file(self, name: str, file_bytes: int, process_count: int, action: str) -> Report:
         options = [f"--file-prefix={name}", "--read-fraction=1", action]
@@ -156,11 +161,19 @@ class Trial:
             for interface in interfaces:
                 yield from INTERFACES[interface](transfers)
 
-    def create_files(self) -> Report:
+    def transfer_all_files(self, action: str) -> Report:
         report = ClientLoad(self.system, self.file_bytes, [
-            (host, ["--create=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))])
+            (host, [f"--{action}=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))])
             for index, host in enumerate(self.hosts)]).stop_load()
-        assert report["failed_count"] == 0, f"storing the files failed: {report}"
+        assert report["failed_count"] == 0, f"a transfer failed: action={action} report={report}"
+        return report
+
+    def create_files(self) -> Report:
+        report = self.transfer_all_files("create")
+        if self.arguments.cold:
+            byte_count = FILE_COUNT * self.file_bytes
+            report |= self.system.convert_files(byte_count)
+            report["space_factor"] = round(self.system.measure_stored_bytes() / byte_count, 3)
         return report
 
     def run_transfers(self, specification: str) -> Report:
@@ -176,11 +189,15 @@ class Trial:
         return load.stop_load() | summarize_shares(load.operations)
 
     def start_requests(self, rate: int) -> ClientLoad:
-        return ClientLoad(self.system, self.file_bytes, [
-            (host, [f"--rate={rate * 1e6 / len(self.hosts)}"]) for host in self.hosts])
+        options = [f"--rate={rate * 1e6 / len(self.hosts)}"]
+        if self.arguments.cold:
+            options.append("--read-fraction=1")
+        return ClientLoad(self.system, self.file_bytes, [(host, options) for host in self.hosts])
 
     def describe_rate(self, rate: int, is_degraded: bool) -> Report:
-        roofline = self.system.hardware.compute_roofline(is_degraded)
+        hardware = self.system.hardware
+        roofline = (hardware.compute_cold_roofline(is_degraded) if self.arguments.cold
+                    else hardware.compute_roofline(is_degraded))
         return {"offered_mb_per_second": rate, "roofline_mb_per_second": round(roofline / 1e6)}
 
     def run_step(self, rate: int, is_degraded: bool) -> Report:
@@ -233,13 +250,16 @@ class Trial:
             report["peak_repair_link_share"] = round(
                 meter.stop_sampling().find_peak_repair_share()[0], 3)
         lost_bytes = self.system.audit_repair(rack)
+        copy_seconds = (lost_bytes / MIN_COLD_REPAIR_RATE if self.arguments.cold
+                        else self.system.hardware.compute_copy_bound_seconds(lost_bytes))
         return report | {
             "p50_p99_max_ms_while_copying": summarize_latencies([
                 operation for operation in load.operations if operation.start_time
                 > fault_time + DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS]).get("all"),
             "lost_gb": round(lost_bytes / 1e9, 1), "repair_seconds": round(repair_seconds),
-            "bound_seconds": round(DEAD_TIMEOUT_SECONDS
-                                   + self.system.hardware.compute_copy_bound_seconds(lost_bytes))}
+            "repair_mb_per_second": round(
+                lost_bytes / (repair_seconds - DEAD_TIMEOUT_SECONDS) / 1e6, 1),
+            "bound_seconds": round(DEAD_TIMEOUT_SECONDS + copy_seconds)}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -272,6 +292,8 @@ def parse_arguments() -> argparse.Namespace:
         help="find the highest sustained load of this phase, with a new cluster for each load")
     add("--search-range", nargs=3, type=int, default=[200, 820, 20],
         metavar=("MIN", "MAX", "STEP"), help="the loads that --search bisects, in MB/s")
+    add("--cold", action="store_true",
+        help="store the files with RS(12,6), which needs ten racks, and offer only reads")
     add("--observe-encoding", action="store_true",
         help="report the rate and the backlog of parity in each step")
     add("--leader-rack", action="store_true", help="lose the rack of the leader of rackfs")
@@ -302,6 +324,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--leader-rack and --degraded-commands do not support ceph")
     if not MASTER_COUNT <= arguments.racks <= MAX_RACK_COUNT:
         parser.error(f"--racks: expected {MASTER_COUNT} to {MAX_RACK_COUNT}, got {arguments.racks}")
+    if arguments.cold and (arguments.racks != 10 or arguments.servers_per_rack < 2):
+        parser.error("--cold: expected 10 racks of at least 2 servers")
     min_rate, max_rate, step = arguments.search_range
     if not 0 < min_rate <= max_rate or step <= 0:
         parser.error("--search-range: expected 0 < MIN <= MAX and STEP > 0")

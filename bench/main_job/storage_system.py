@@ -31,6 +31,10 @@ class StorageSystem(abc.ABC):
     load_program: Path
     lost_rack: str | None = None
     has_remote_clients = False
+    # The files are to be stored with an erasure code instead of three copies.
+    is_cold = False
+    # The bytes that a write stores for each of its own.
+    write_amplification = 3.0
 
     def __init__(self, network: ShapedNetwork, disks: EmulatedDisks) -> None:
         self.network = network
@@ -69,9 +73,17 @@ class StorageSystem(abc.ABC):
         """Returns the progress of the encoding, or nothing for a system that adds no parity."""
         return {}
 
+    def convert_files(self, byte_count: int) -> Report:
+        """Makes the stored files cold, unless they were written so, and returns the rates."""
+        return {}
+
+    @abc.abstractmethod
+    def measure_stored_bytes(self) -> int:
+        """Returns the bytes that the files take on all disks."""
+
     @abc.abstractmethod
     def audit_repair(self, lost_rack: str) -> int:
-        """Checks that three racks hold all data again, and returns the bytes that were lost."""
+        """Checks that all data has its redundancy again, and returns the bytes that were lost."""
 
     @abc.abstractmethod
     def get_leader_rack(self) -> str:

@@ -25,7 +25,7 @@ def format_summary_line(report: Report) -> str:
         fields.append(f"FAILED={failed_count}")
     if "repair_seconds" in report:
         fields.append(f"repair={report['repair_seconds']}/{report['bound_seconds']}s"
-                      f"({report['lost_gb']}GB)")
+                      f"({report['lost_gb']}GB,{report['repair_mb_per_second']}MB/s)")
     if "peak_repair_link_share" in report:
         fields.append(f"cap={report['peak_repair_link_share']}")
     if report.get("has_repair_ended"):
@@ -39,6 +39,12 @@ def format_summary_line(report: Report) -> str:
         fields.append(f"rss={report['peak_memory_mib']}MiB")
     if "committed_pending_stripe_counts" in report:
         fields.append("stripes={}+{}".format(*report["committed_pending_stripe_counts"]))
+    if "space_factor" in report:
+        fields.append(f"space={report['space_factor']}")
+    if "conversion_mb_per_second" in report:
+        fields += [f"cold={100 * report['cold_share']:.0f}%",
+                   f"encoded={report['encoding_mb_per_second']}MB/s",
+                   f"converted={report['conversion_mb_per_second']}MB/s"]
     if "gb_without_parity" in report:
         fields += [f"encoded={report['encoded_mb_per_second']}MB/s",
                    f"fetched={report['fetched_mb_per_second']}MB/s",
