@@ -70,6 +70,7 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     follower = next(node for node in cluster.get_nodes(role="master") if node != leader)
     page.open_dashboard(cluster, follower)
     page.wait_for_text("#headline", "every chunk is in three racks")
+    page.wait_for_text("#details", "without parity")
     wait_until(lambda: len(page.get_texts(".rack.live")) == 5)
     page.driver.find_element("css selector", f'.rack[title^="{leader.rack}:"]').click()
 
