@@ -10,10 +10,17 @@
 namespace rackfs {
 namespace {
 
-// Differs from the lanes of forwarded writes.
-constexpr uint32_t kFetchLane = 100;
+// These differ from the lanes of forwarded writes. A connection passes one piece at a time between
+// threads, which on a busy server carries the repair of only a few disks.
+constexpr uint32_t kFirstFetchLane = 110;
+constexpr uint32_t kFetchLaneCount = 4;
 // A silence timeout must not end the connection of the fetches that have none.
 constexpr uint32_t kProbedFetchLane = 102;
+
+uint32_t ChooseFetchLane(const ServerContext& server, const ServedDisk& disk) {
+  const auto position = std::ranges::find(server.disks, &disk, &std::unique_ptr<ServedDisk>::get);
+  return kFirstFetchLane + (position - server.disks.begin()) % kFetchLaneCount;
+}
 
 bool IsTransient(const absl::Status& status) {
   return !status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status);
@@ -195,7 +202,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
     reply = co_await server_.rpc_client.Call(
         kFetchReplicaMethod, source.location.address(), request,
         {.deadline = std::min(deadline, deadline_),
-         .lane = silence_timeout_ > 0s ? kProbedFetchLane : kFetchLane,
+         .lane = silence_timeout_ > 0s ? kProbedFetchLane : ChooseFetchLane(server_, disk_),
          .silence_timeout = silence_timeout_});
     is_queued = absl::IsDeadlineExceeded(reply.status()) &&
                 source.reply_count > initial_reply_count && deadline < deadline_;

@@ -138,9 +138,18 @@ Task<absl::StatusOr<Message<Response>>> ForwardRequest(ServerContext& server,
 // The calls for one disk return in the order in which they started. `disk` must outlive the task.
 Task<std::vector<uint32_t>> ComputeFrameChecksums(ServedDisk& disk, uint64_t offset,
                                                   Buffer payload) {
-  const Semaphore::Permit lock = co_await disk.frame_order_mutex.Acquire();
-  co_return co_await disk.device.GetChecksumExecutor().RunWork(
+  const ChecksumExecutor& executor = disk.device.GetChecksumExecutor();
+  auto computation = executor.RunWork(
       payload.size(), [=] { return ComputeBlockChecksums(offset, payload.GetView()); });
+  if (executor.ShouldOffload(payload.size())) {
+    // Starts at once, so that the handoffs of consecutive frames overlap.
+    const auto checksums = StartTask(disk.device.GetRuntime(), std::move(computation));
+    const Semaphore::Permit lock = co_await disk.frame_order_mutex.Acquire();
+    // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the wait has no deadline.
+    co_return *co_await checksums.TakeValue();
+  }
+  const Semaphore::Permit lock = co_await disk.frame_order_mutex.Acquire();
+  co_return co_await computation;
 }
 
 // Queues the frame if it has the `checksums` that were computed from its payload.
@@ -224,6 +233,10 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
     CO_ASSIGN_OR_RETURN(reply, *co_await downstream->TakeValue());
   }
   if (disk.device.GetQueue().GetScheduler().IsSlow()) reply.header.add_slow_disk_ids(disk_id);
+  const BandwidthSettings& bandwidth = server.options.bandwidth;
+  reply.header.set_link_bandwidth(
+      std::min({bandwidth.host_bandwidth, bandwidth.rack_bandwidth,
+                downstream ? reply.header.link_bandwidth() : UINT64_MAX}));
   if (position.index == 0 && prefix_crc32c) {
     reply.header.set_receipt(SignReceipt(server.keys, chunk_id, offset + length, *prefix_crc32c));
   }

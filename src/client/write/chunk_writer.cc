@@ -340,6 +340,7 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
   if (!status_.ok()) co_return;
   if (reply.ok()) {
     if (!reply->receipt().empty()) frame->receipt = reply->receipt();
+    context_.send_window.SetLinkBandwidth(reply->link_bandwidth());
     HandleAcknowledgement(frame->GetEnd(), is_synced);
     HandleSlowDisks(*reply);
   } else if (frame->GetEnd() > (is_synced ? durable_length_ : acknowledged_length_)) {

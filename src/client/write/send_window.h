@@ -43,6 +43,10 @@ class SendWindow {
   bool HasRecentCongestion() const { return runtime_.GetTime() < congested_until_; }
   bool HasSlowSyncs() const { return has_slow_syncs_; }
 
+  // As in the last WriteChunkResponse, or zero.
+  void SetLinkBandwidth(uint64_t bandwidth) { link_bandwidth_ = bandwidth; }
+  uint64_t GetLinkBandwidth() const { return link_bandwidth_; }
+
  private:
   Runtime& runtime_;
   RateEstimator rate_;
@@ -51,6 +55,7 @@ class SendWindow {
   ConditionVariable release_;
   uint64_t acquired_bytes_ = 0;
   uint64_t limit_bytes_ = kWriteBurstBytes;
+  uint64_t link_bandwidth_ = 0;
   TimePoint progress_time_ = TimePoint::min();
   TimePoint uncongested_until_ = TimePoint::min();
   TimePoint congested_until_ = TimePoint::min();

@@ -16,6 +16,9 @@ constexpr uint64_t kMinUncopiedBytes = 256 * kKiB;
 
 // A replica forwards only whole frames, so an atomic write needs several to overlap its hops.
 constexpr uint64_t kMinFrameCount = 16;
+// A frame that crosses a link this quickly adds no noticeable delay, and shorter ones cost CPU
+// time.
+constexpr Duration kNegligibleFrameTime = 1ms;
 
 // Failures without progress in between that are retried without a delay.
 constexpr int kImmediateRetryCount = 3;
@@ -411,8 +414,9 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(
     RequestAdmitter::Ticket admission) {
   const uint64_t byte_count = GetTotalSize(parts);
   const auto pipeline = std::make_shared<WritePipeline>(context);
-  const uint64_t slice_bytes =
-      std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount));
+  const uint64_t slice_bytes = std::max(
+      std::bit_ceil(std::max(kMinUncopiedBytes, byte_count / kMinFrameCount)),
+      std::bit_floor(context.send_window.GetLinkBandwidth() / (1s / kNegligibleFrameTime)));
   for (const Buffer& part : parts) {
     for (uint64_t offset = 0; offset < part.size(); offset += slice_bytes) {
       pipeline->AddData(part.Slice(offset, std::min(slice_bytes, part.size() - offset)));

@@ -37,6 +37,39 @@ class WritePipelineTest : public ClientCoreTest {
   std::vector<ReplicaInfo> chain_;
 };
 
+class FrameSizeTest : public ClientCoreTest, public ::testing::WithParamInterface<uint64_t> {
+ protected:
+  static SimulatedClusterOptions MakeLinkOptions() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.bandwidth.host_bandwidth = GetParam() * 125'000'000;
+    return options;
+  }
+
+  FrameSizeTest() : ClientCoreTest(MakeLinkOptions()) {}
+
+  uint64_t CountWrittenBytes() {
+    uint64_t byte_count = 0;
+    for (const ServerNode& node : cluster_.GetNodes()) {
+      if (!node.is_master) byte_count += node.disks.front()->GetCounters().written_bytes;
+    }
+    return byte_count;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(LinkGigabits, FrameSizeTest, ::testing::Values(1, 10));
+
+TEST_P(FrameSizeTest, RecordHasFewerFramesOnFastLinks) {
+  const Buffer record = GenerateData(4 * kMiB);
+  ASSERT_OK(RunTask(core_.WriteFile({.path = "/log"}, record)));
+  const uint64_t initial_bytes = CountWrittenBytes();
+  ASSERT_OK(RunTask(core_.AppendRecord("/log", record)));
+
+  // Each frame has a header sector.
+  const uint64_t header_bytes = (CountWrittenBytes() - initial_bytes) / 3 - record.size();
+  EXPECT_EQ(header_bytes / Buffer::kAlignment, GetParam() == 1 ? 16 : 4);
+  ExpectContent("/log", std::string(record.GetView()) + std::string(record.GetView()));
+}
+
 class ReplicaFailureTest : public WritePipelineTest, public ::testing::WithParamInterface<size_t> {
  protected:
   const ReplicaInfo& GetReplica() const { return chain_.at(GetParam()); }

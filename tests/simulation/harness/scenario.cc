@@ -122,6 +122,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.cluster.master.enable_parity = true;
   scenario.cluster.master.parity_interval = random.ChooseValue<Duration>({500ms, 3s, 10s});
   scenario.cluster.chunkserver.treats_all_reads_as_popular = random.DrawBernoulli(0.3);
+  scenario.cluster.chunkserver.offloads_whole_blocks = random.DrawBernoulli(0.3);
   return scenario;
 }
 
