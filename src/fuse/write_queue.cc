@@ -18,6 +18,10 @@ constexpr size_t kMaxBufferedBytes = 4 * kMiB;
 constexpr size_t kMaxBufferedWriteCount = 4096;
 // Each run can occupy an open chunk.
 constexpr size_t kMaxRunCount = 32;
+// The client's loop takes no write while it sends a burst. Pending writes are outside its memory
+// budget, so a run gets a further one only for each kRunBytesPerPendingWrite of its length.
+constexpr uint64_t kMaxPendingWriteCount = 8;
+constexpr uint64_t kRunBytesPerPendingWrite = 16 * kMiB;
 
 }  // namespace
 
@@ -128,7 +132,7 @@ absl::Status WriteQueue::CompleteRuns(absl::FunctionRef<bool(const Run&)> is_sel
       continue;
     }
     RETURN_IF_ERROR(SubmitBuffer(run));
-    // Close() also returns the error of `pending_write`.
+    // Close() also returns the error of `pending_writes`.
     if (run.writer) RETURN_IF_ERROR(WaitForResult(run.writer->Close()).status());
     position = runs_.erase(position);
     ReportCompletion();
@@ -147,8 +151,13 @@ absl::Status WriteQueue::SubmitBuffer(Run& run) {
     sizes_.RecordSubmission(file_.file_id);
     return WaitForResult(client_.AppendRecord(GetReference(), run.TakeBuffer())).status();
   }
-  auto previous_write = std::exchange(run.pending_write, run.writer->Write(run.TakeBuffer()));
-  return previous_write ? WaitForResult(*std::move(previous_write)) : absl::OkStatus();
+  run.pending_writes.push_back(run.writer->Write(run.TakeBuffer()));
+  const uint64_t max_count = std::min(
+      kMaxPendingWriteCount, 1 + (run.end_offset - run.start_offset) / kRunBytesPerPendingWrite);
+  if (run.pending_writes.size() <= max_count) return absl::OkStatus();
+  Future<absl::Status> oldest_write = std::move(run.pending_writes.front());
+  run.pending_writes.pop_front();
+  return WaitForResult(std::move(oldest_write));
 }
 
 void WriteQueue::RecordResult(const absl::Status& status) {
@@ -158,7 +167,7 @@ void WriteQueue::RecordResult(const absl::Status& status) {
   // A commit that stayed in flight could replace the bytes of a later write.
   std::vector<Future<absl::StatusOr<FileInfo>>> results;
   for (const Run& run : runs_) {
-    if (run.writer && run.pending_write) results.push_back(run.writer->Close());
+    if (run.writer && !run.pending_writes.empty()) results.push_back(run.writer->Close());
   }
   for (auto& result : results) WaitForResult(std::move(result)).IgnoreError();
   runs_.clear();

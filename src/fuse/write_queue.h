@@ -71,8 +71,8 @@ class WriteQueue {
     uint64_t end_offset = 0;
     WriteAtOptions options;
     bool has_recent_write = false;
-    // The latest write of `writer`. Only the next one waits for it.
-    std::optional<Future<absl::Status>> pending_write;
+    // The latest writes of `writer`, oldest first. Only later ones wait for them.
+    std::list<Future<absl::Status>> pending_writes;
     // Bytes that have not been passed to the client yet.
     std::vector<Buffer> buffered_writes;
     size_t buffered_bytes = 0;
