@@ -19,6 +19,7 @@ from command_load import SourceFile, TeamCommands
 from local_cluster import KIB, MIB, wait_until
 from operations import Operation, Report, summarize_operations
 from rackfs_system import RackfsSystem
+from shaped_cluster import raise_priority
 from topology import Host
 
 # On the loopback interface of the client's network namespace, which is not shaped.
@@ -50,6 +51,10 @@ class InterfaceTransfers:
 
     def __init__(self, system: RackfsSystem, host: Host, name: str, file_bytes: int,
                  s3_parts: list[str]) -> None:
+        # The servers and the library's client have a raised priority. This process and its commands
+        # get it only under `setsid --wait`, because it applies to a whole session.
+        if os.getsid(0) == os.getpid():
+            raise_priority(os.getpid())
         self.directory = system.network.directory
         self.name = name
         self.s3_parts = s3_parts
@@ -78,8 +83,10 @@ class InterfaceTransfers:
     @contextlib.contextmanager
     def run_service(self, *arguments: str | Path) -> Iterator[subprocess.Popen[bytes]]:
         with (self.directory / "logs" / f"{arguments[0]}.log").open("ab") as log:
-            with subprocess.Popen([*self.program, *arguments], stdout=log, stderr=log) as process:
+            with subprocess.Popen([*self.program, *arguments], stdout=log, stderr=log,
+                                  start_new_session=True) as process:
                 try:
+                    raise_priority(process.pid)
                     yield process
                 finally:
                     process.terminate()
