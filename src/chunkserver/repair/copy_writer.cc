@@ -188,15 +188,15 @@ Task<> CopyWriter::FinishBatch(Copy& copy, std::vector<PendingRecord> records,
   bool is_consecutive = true;
   for (const auto& [header, pieces] : records) {
     std::vector<Buffer> parts;
+    uint64_t byte_count = 0;
     for (const auto& pending_piece : pieces) {
       absl::StatusOr<Buffer> piece = *co_await pending_piece.TakeValue();
-      if (piece.ok()) parts.push_back(*std::move(piece));
+      if (piece.ok()) byte_count += parts.emplace_back(*std::move(piece)).size();
     }
     if (!copy.status.ok() && !copy.is_resumable) continue;
-    const Buffer data = Buffer::Concatenate(parts);
-    is_consecutive &= data.size() == header->record.length;
+    is_consecutive &= byte_count == header->record.length;
     if (!is_consecutive) continue;
-    header->checksums = batch.AddRecord(header->record, data);
+    header->checksums = co_await batch.AddRecord(disk_.device, header->record, std::move(parts));
     record_offsets.push_back(header->record.chunk_offset);
   }
   if (!copy.status.ok() && !copy.is_resumable) co_return;

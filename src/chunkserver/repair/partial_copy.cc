@@ -88,7 +88,7 @@ Task<absl::Status> PartialCopy::WriteFragments(File& file, std::vector<ChunkFrag
       record.length += static_cast<uint32_t>(fragment->data.size());
       parts.push_back(std::move(fragment->data));
     }
-    batch.AddRecord(record, Buffer::Concatenate(parts));
+    co_await batch.AddRecord(disk_.device, record, std::move(parts));
     file_end_ = record.GetFileEnd();
     copied_bytes_ += record.length;
   }

@@ -10,13 +10,18 @@
 
 namespace rackfs {
 
-std::vector<uint32_t> RecordBatch::AddRecord(const Record& record, const Buffer& data) {
+Task<std::vector<uint32_t>> RecordBatch::AddRecord(const Device& device, Record record,
+                                                   std::vector<Buffer> pieces) {
+  const auto [data, checksums] = co_await device.GetChecksumExecutor().RunWork(
+      record.length, [record, pieces = std::move(pieces)] {
+        const Buffer bytes = Buffer::Concatenate(pieces);
+        return std::pair(bytes, ComputeBlockChecksums(record.chunk_offset, bytes.GetView()));
+      });
   if (parts_.empty()) file_offset_ = record.file_offset;
   file_end_ = record.GetFileEnd();
   payload_bytes_ += data.size();
-  std::vector<uint32_t> checksums = ComputeBlockChecksums(record.chunk_offset, data.GetView());
   std::ranges::move(EncodeRecord(chunk_id_, record, checksums, data), std::back_inserter(parts_));
-  return checksums;
+  co_return checksums;
 }
 
 Task<absl::Status> RecordBatch::WriteRecords(ServerContext& server, ServedDisk& disk, File& file,

@@ -13,8 +13,10 @@ class RecordBatch {
  public:
   explicit RecordBatch(ChunkId chunk_id) : chunk_id_(chunk_id) {}
 
-  // `record` must start at the file end of the previous one. Returns the checksums of its blocks.
-  std::vector<uint32_t> AddRecord(const Record& record, const Buffer& data);
+  // `record` must start at the file end of the previous one, and `pieces` are its data. Returns the
+  // checksums of its blocks. The batch and `device` must outlive the call.
+  Task<std::vector<uint32_t>> AddRecord(const Device& device, Record record,
+                                        std::vector<Buffer> pieces);
 
   // Writes the records, if any, within the repair share of `disk`, and does not sync them. The
   // batch and the referents of the arguments must outlive the call.

@@ -1,7 +1,11 @@
 #include "chunkserver/replica/replica_inspector.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
 
 #include "chunkserver/replica/replica_format.h"
 #include "common/crc32c.h"
@@ -17,6 +21,9 @@ struct Batch {
   uint64_t chunk_offset = 0;
   uint64_t chunk_end = 0;
 };
+
+// The CRC32C of the bytes that were read, by the file offset and length of their block.
+using ChecksumMap = absl::flat_hash_map<std::pair<uint64_t, uint32_t>, uint32_t>;
 
 // Reads and verifies one batch at a time.
 class Inspector {
@@ -80,9 +87,31 @@ class Inspector {
                         co_await replica_.device.ReadSectors(
                             *replica_.file, batch.file_offset, batch.file_end - batch.file_offset,
                             options_.priority, replica_.bad_sectors.get()));
+    const ChecksumMap checksums = co_await replica_.device.GetChecksumExecutor().RunWork(
+        sectors.size(), std::bind_front(ComputeChecksums, batch, ListBlocks(batch), sectors));
     VerifyHeaders(batch, sectors.GetView());
-    VerifyBlocks(batch, sectors.GetView());
+    VerifyBlocks(batch, sectors.GetView(), checksums);
     co_return absl::OkStatus();
+  }
+
+  std::vector<Block> ListBlocks(const Batch& batch) const {
+    std::vector<Block> blocks;
+    for (uint64_t offset = verified_offset_; offset < batch.chunk_end;) {
+      const std::optional<Block> block = replica_.index.FindBlock(offset);
+      if (!block) break;
+      offset = blocks.emplace_back(*block).GetChunkEnd();
+    }
+    return blocks;
+  }
+
+  static ChecksumMap ComputeChecksums(const Batch& batch, const std::vector<Block>& blocks,
+                                      const Buffer& sectors) {
+    ChecksumMap checksums;
+    for (const Block& block : blocks) {
+      checksums[{block.file_offset, block.length}] = ComputeCrc32c(
+          GetFileRange(batch, sectors.GetView(), block.file_offset, block.GetFileEnd()));
+    }
+    return checksums;
   }
 
   // Returns the file range [start, end) of `sectors`, cut short where the file is.
@@ -114,7 +143,7 @@ class Inspector {
         .has_value();
   }
 
-  void VerifyBlocks(const Batch& batch, std::string_view sectors) {
+  void VerifyBlocks(const Batch& batch, std::string_view sectors, const ChecksumMap& checksums) {
     while (verified_offset_ < batch.chunk_end) {
       const std::optional<Block> block = replica_.index.FindBlock(verified_offset_);
       // A concurrent seal has discarded the rest.
@@ -123,7 +152,10 @@ class Inspector {
       const uint64_t used_end = std::min(batch.chunk_end, block->GetChunkEnd());
       const std::string_view stored =
           GetFileRange(batch, sectors, block->file_offset, block->GetFileEnd());
-      if (stored.size() != block->length || ComputeCrc32c(stored) != block->crc32c ||
+      // A concurrent seal can have shortened the block since its checksum was computed.
+      const auto entry = checksums.find({block->file_offset, block->length});
+      const uint32_t crc32c = entry != checksums.end() ? entry->second : ComputeCrc32c(stored);
+      if (stored.size() != block->length || crc32c != block->crc32c ||
           (options_.requires_headers && !HasHeader(batch, sectors, block->chunk_offset))) {
         MarkDamagedUpTo(used_end);
       } else if (inspection_.damaged_ranges.empty()) {
