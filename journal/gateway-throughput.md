@@ -5,7 +5,26 @@
 On 40 reference servers, the library wrote 650 MB/s and read 1,009. The mount reached 495 and 803, and the gateway 611 for a multipart upload and 733 for one GET.
 Sixteen parallel PUTs on eight cores had half the rate of MinIO. Both interfaces already use the library's streams, so the causes had to be in the steps around them.
 
-Unless stated, the figures here are for diagnosis: they come from a 32-core Xeon with a load average of 30 to 50, where rates varied by a factor of four and CPU times by a tenth.
+Unless stated, the figures here are for diagnosis: they come from a 32-core Xeon with a load average of 30 to 110, where rates varied by a factor of four and CPU times by a tenth.
+
+## Most of the gap was CPU priority in the benchmark
+
+The emulated disks and links take 35 to 65 CPU s/GiB, which fills the machine. The benchmark raised the priority of the servers and of the library's client, because each stands for its own machine, but not that of the mount, the gateway or the commands.
+I found that last, in the scheduler's statistics of their threads. The mount and the gateway now have that priority too, and so do the commands under `setsid --wait bench/main_job/run.py`.
+
+Single runs of `--scenario wide --one-file-mib 2000` with one binary, at load averages of 87 and 111:
+
+| | MB/s before | With equal priority | Busiest thread, seconds running; waiting for a core | The same with equal priority |
+|---|---|---|---|---|
+| Library write | 561 | 551 | | |
+| `cp` to the mount | 419 | 613 | 1.07; 2.98 | 0.87; 1.35 |
+| 16 parts of 64 MiB | 329 | 527, 562 | 1.12; 4.44 | 1.10; 1.75 |
+| Library read | 1,022 | 1,021 | | |
+| Read on the mount | 810 | 950 | 0.38; 1.37 | 0.70; 0.38 |
+| One GET | 403, 571 | 990, 995 | 0.49; 1.70 | 0.60; 0.65 |
+
+Both interfaces are now within 8% of the library or above it, and **like it miss 800 for writes on this machine; their reads miss 1,000 by up to 5%**. No thread runs for a third of a transfer, and the busiest still waits longer than it runs
+during writes, so the machine's CPU limits those. The reads deliver about 250 MB/s in their first 0.4 to 0.5 s, while the stream widens, which is a fifth of their duration at this size.
 
 ## Writes to the mount
 
@@ -21,7 +40,9 @@ buffer (19%), before the kernel's copy into that buffer (9%, and 7% for pinning 
 I expected that to matter more. In the simulated 40 servers, a writer that pauses 0, 400, 550 or 800 µs after each MiB gets 860 to 973 MB/s without any trend, because the chains limit it. A reader with those pauses
 gets 1,119 to 1,128, 1,076 to 1,109, 1,074 to 1,082 and 1,037 to 1,039. The copy therefore limits only a faster link or a slower processor.
 
-## Reads: the benchmark was a limit
+A run also keeps up to eight writes pending instead of one, like `put` from a pipe, because the client's loop takes none while it sends a burst. Its gain on the mount was not measured by itself.
+
+## Reads: the benchmark's consumer was a limit
 
 The benchmark read the mount with `cat` and the gateway with `curl`, through a pipe into Python, whereas it verifies the library's bytes in the reading process. Without any rackfs:
 
@@ -44,13 +65,14 @@ and a program that is as slow as `curl` with a pipe gains nothing. The mount its
 | 11 | 855 to 874 | 816 to 861 |
 | 16 | 732 to 852 | 701 to 801 |
 
-My guess that 16 parts open too many chains was wrong: fewer chains were slower. The limit is that a part is acknowledged only when it is durable, so its chains drain before its
+My guess that 16 parts open too many chains was wrong: fewer chains were slower. After streams began to bind their stripes late, six seeds with 3,400 MiB gave 808 to 894 against 794 to 872, and for 32 parts 832 to 912 against 902 to 954, so I left the rule. Dividing the chains would
+halve the extents of such an object. A window that counts the chains of all streams changed nothing. The limit is that a part is acknowledged only when it is durable, so its chains drain before its
 successor starts, and that 16 chains cannot have disjoint disks among 40. A single stream reaches 835 to 960 in this simulation. Ten parts of 8 MiB, the default of the AWS CLI, reach 503 to 506, and 64 parts of 16 MiB 908 to 918:
 the client's concurrency times its part size is the window, which the gateway cannot raise.
 
 ## MD5
 
-Without TLS, MD5 took 72% of the gateway's CPU time for 16 parallel PUTs of 10 MB. It is serial within a message, but 16 messages fit into the lanes of AVX-512. Debian 12 has no library for that.
+Without TLS, MD5 took 72% of the gateway's CPU time for 16 parallel PUTs of 10 MB. It is serial within a message, but 16 messages fit into the lanes of AVX-512. Debian 12 does not package ISA-L Crypto, which does that.
 
 | MB/s for each message, in CPU time, three runs | |
 |---|---|
