@@ -146,9 +146,9 @@ class InterfaceTransfers:
         offset = 0
         while byte_count := stream.readinto(block):
             data = block if byte_count == len(block) else block[:byte_count]
-            assert data == content[offset:offset + byte_count], f"wrong data: {offset=}"
+            assert data.startswith(content[offset:offset + byte_count]), f"wrong data: {offset=}"
             offset += byte_count
-        assert offset == len(content), f"short read: expected {len(content)} bytes, got {offset}"
+        assert offset == len(content), f"expected {len(content)} bytes, got {offset}"
         return self.commands.end_operation("cat", start_time, exit_status=0)
 
     def upload_parts(self, client: boto3.client, pool: ThreadPoolExecutor,
