@@ -1,12 +1,17 @@
 """Checks the copies that the modelled chunkservers were asked for against the bandwidths."""
 
+import array
+import heapq
 from collections import defaultdict
+from pathlib import Path
 from typing import NamedTuple
 
 from scale_cluster import DISK_BANDWIDTH, HOST_BANDWIDTH, RACK_BANDWIDTH, Report, Shape
 
 CHUNK_BYTES = 256 << 20
 REPAIR_FRACTION = 0.25
+# The promised repair time is one copy plus this multiple of the busiest resource's time.
+BOUND_FACTOR = 1.25
 
 
 class Copy(NamedTuple):
@@ -44,8 +49,48 @@ def find_peak_utilization(shape: Shape, copies: list[Copy]) -> float:
     return peak_utilization
 
 
-def audit_repair(shape: Shape, copies: list[Copy]) -> Report:
-    """Compares the repair of one rack with an even spread over the narrowest resource."""
+def list_sources(shape: Shape, inventory_path: Path) -> list[list[int]]:
+    """Returns the other disks of each generated chunk that has a replica in the first rack."""
+    rack_disk_count = shape.servers_per_rack * shape.disks_per_server
+    end_positions, slots = array.array("Q"), array.array("I")
+    with inventory_path.open("rb") as file:
+        end_positions.fromfile(file, shape.racks * rack_disk_count)
+        slots.fromfile(file, end_positions[-1])
+    lost_slots = set(slots[:end_positions[rack_disk_count - 1]])
+    disks_by_slot = defaultdict(list)
+    for disk in range(rack_disk_count, len(end_positions)):
+        for slot in lost_slots.intersection(slots[end_positions[disk - 1]:end_positions[disk]]):
+            disks_by_slot[slot].append(disk)
+    return list(disks_by_slot.values())
+
+
+def count_unavoidable_reads(source_pairs: list[list[int]]) -> int:
+    """Returns a lower bound on the chunks that the busiest source reads in any schedule.
+
+    The chunks with both sources in a set of disks must be read within that set. The sets result
+    from repeatedly removing the disk with the fewest chunks.
+    """
+    partners = defaultdict(list)
+    for first, second in source_pairs:
+        partners[first].append(second)
+        partners[second].append(first)
+    counts = {disk: len(others) for disk, others in partners.items()}
+    queue = sorted((count, disk) for disk, count in counts.items())
+    chunk_count, read_count = len(source_pairs), 0
+    while counts:
+        read_count = max(read_count, -(-chunk_count // len(counts)))
+        disk = heapq.heappop(queue)[1]
+        if disk not in counts:
+            continue
+        chunk_count -= counts.pop(disk)
+        for partner in filter(counts.__contains__, partners[disk]):
+            counts[partner] -= 1
+            heapq.heappush(queue, (counts[partner], partner))
+    return read_count
+
+
+def audit_repair(shape: Shape, copies: list[Copy], inventory_path: Path) -> Report:
+    """Compares the repair of the first rack with an even spread, and with the promised bound."""
     rack_count = shape.racks - 1
     # A disk both reads and writes its share.
     rack_bandwidth = min(
@@ -56,12 +101,10 @@ def audit_repair(shape: Shape, copies: list[Copy]) -> Report:
     minimum_seconds = replica_count * CHUNK_BYTES / (
         REPAIR_FRACTION * rack_count * rack_bandwidth * shape.bandwidth_factor)
     seconds = max(copy.end_seconds for copy in copies) - min(copy.start_seconds for copy in copies)
-    busy_seconds: dict[tuple[str, int], float] = defaultdict(float)
-    for copy in copies:
-        for resource, bandwidth in list_resources(shape, copy):
-            busy_seconds[resource] += copy.replica_count * CHUNK_BYTES / bandwidth / REPAIR_FRACTION
+    chunk_seconds = CHUNK_BYTES / (REPAIR_FRACTION * DISK_BANDWIDTH * shape.bandwidth_factor)
+    source_seconds = chunk_seconds * count_unavoidable_reads(list_sources(shape, inventory_path))
+    bound_seconds = chunk_seconds + BOUND_FACTOR * max(minimum_seconds, source_seconds)
     return {"copied_replicas": replica_count, "copy_seconds": seconds,
             "ratio_to_minimum": seconds / minimum_seconds,
-            "ratio_to_busiest_resource": seconds / max(busy_seconds.values()),
-            "source_disks": len({copy.source for copy in copies}),
+            "ratio_to_bound": seconds / bound_seconds,
             "peak_utilization": find_peak_utilization(shape, copies)}
