@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <random>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -15,6 +16,8 @@ namespace rackfs {
 namespace {
 
 constexpr size_t kMaxExaminedGroupCount = 16;
+// Each task is the best of this many sources, so that a pass over a dense rack is not quadratic.
+constexpr size_t kMaxComparedSourceCount = 32;
 constexpr size_t kMaxTaskChunkCount = 256;
 // Bounds the time for which a plan occupies the event loop of the leader.
 constexpr size_t kMaxPlannedChunkCount = 512;
@@ -90,6 +93,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   now_ = now;
   rate_fractions_ = rate_fractions;
   queue_.ResumeGroups(now);
+  remaining_sources_.clear();
 
   remaining_seconds_ = 0;
   std::vector<std::tuple<RepairPriority, double, RackIndex>> ranking;
@@ -166,13 +170,40 @@ std::vector<RepairTask> RepairScheduler::CreateConcurrentTasks() {
 std::optional<RepairTask> RepairScheduler::CreateTask(RackIndex rack) {
   if (budget_.GetPlannedRates().GetReservationCount() >= GetMaxTaskCount()) return std::nullopt;
   group_cursors_.resize(catalog_.GetDiskCount());
+  if (std::exchange(searched_rack_, rack) != rack || remaining_sources_.empty()) {
+    remaining_sources_ = ListSources(rack);
+  }
+  while (!remaining_sources_.empty()) {
+    const size_t count = std::min(remaining_sources_.size(), kMaxComparedSourceCount);
+    if (auto task = CreateTaskFromSources(std::span(remaining_sources_).last(count))) return task;
+    remaining_sources_.resize(remaining_sources_.size() - count);
+  }
+  return std::nullopt;
+}
+
+std::vector<DiskIndex> RepairScheduler::ListSources(RackIndex rack) const {
+  const auto entry = queue_.GetSourcesByRack().find(rack);
+  if (entry == queue_.GetSourcesByRack().end()) return {};
+  std::vector<DiskIndex> sources(entry->second.begin(), entry->second.end());
+  if (sources.size() <= kMaxComparedSourceCount) return sources;
+  std::vector<std::tuple<RepairPriority, double, DiskIndex>> ranking;
+  ranking.reserve(sources.size());
+  for (const DiskIndex disk : sources) {
+    ranking.emplace_back(queue_.GetSource(disk).groups.begin()->first.first, -GetBacklogScore(disk),
+                         disk);
+  }
+  std::ranges::sort(ranking, std::greater());
+  std::ranges::copy(ranking | std::views::elements<2>, sources.begin());
+  return sources;
+}
+
+std::optional<RepairTask> RepairScheduler::CreateTaskFromSources(
+    std::span<const DiskIndex> sources) {
   // Postponing a blocked group can expose a less urgent one to the second search.
   for (int search_count = 0; search_count < 2;) {
-    const auto sources = queue_.GetSourcesByRack().find(rack);
-    if (sources == queue_.GetSourcesByRack().end()) break;
     Candidate best;
     std::vector<RepairGroup*> blocked_groups;
-    for (const DiskIndex source : sources->second) ConsiderSource(source, blocked_groups, best);
+    for (const DiskIndex source : sources) ConsiderSource(source, blocked_groups, best);
     for (RepairGroup* group : blocked_groups) queue_.PostponeGroup(*group, now_ + kPostponement);
     if (best.group == nullptr) {
       if (blocked_groups.empty()) break;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/clock.h"
@@ -104,6 +105,10 @@ class RepairScheduler {
     double max_capacity = 0;
   };
 
+  // Returns the sources of `rack`. Many are ordered by urgency, with the most urgent last.
+  std::vector<DiskIndex> ListSources(RackIndex rack) const;
+  std::optional<RepairTask> CreateTaskFromSources(std::span<const DiskIndex> sources);
+
   // These replace `best` if they find a better task.
   void ConsiderSource(DiskIndex source, std::vector<RepairGroup*>& blocked_groups, Candidate& best);
   void ConsiderCopies(RepairGroup& group, DiskIndex source, Candidate& best) const;
@@ -160,6 +165,9 @@ class RepairScheduler {
   TimePoint now_;
   RateFractions rate_fractions_ = {};
   double remaining_seconds_ = 0;
+  // The sources of `searched_rack_` that may still yield a task, as from ListSources().
+  RackIndex searched_rack_ = 0;
+  std::vector<DiskIndex> remaining_sources_;
 };
 
 }  // namespace rackfs

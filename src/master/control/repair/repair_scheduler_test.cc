@@ -73,6 +73,29 @@ TEST(LargeRepairSchedulerTest, TaskCountGrowsWithTheDiskCount) {
   EXPECT_GT(task_count, 10'000);
 }
 
+TEST(LargeRepairSchedulerTest, PassOverADenseRackStartsWithItsLastReplicaAndServesEverySource) {
+  constexpr DiskIndex kSourceCount = 100;
+  constexpr DiskIndex kLastReplicaDisk = 50;
+  ClusterModel model({.rack_sizes = std::vector<size_t>(40, kSourceCount),
+                      .bandwidths = {.rack_bandwidth = 100'000'000'000}});
+  BandwidthBudget budget(model.GetCatalog());
+  RepairQueue queue(model.GetCatalog(), budget);
+  RepairScheduler scheduler(model.GetCatalog(), model.GetPlacement(), queue, budget);
+  for (DiskIndex disk = 0; disk < kSourceCount; ++disk) {
+    const bool is_last = disk == kLastReplicaDisk;
+    queue.PutChunk(disk + 1, is_last ? kMiB : 256 * kMiB,
+                   {.priority = is_last ? RepairPriority::kLastReplica : RepairPriority::kRepair,
+                    .sources = {disk},
+                    .kept_disks = {disk, disk + kSourceCount}});
+  }
+  ASSERT_THAT(scheduler.StartPass(TimePoint(), {1, 1, 1, 1, 1}), ElementsAre(0));
+  std::vector<DiskIndex> sources;
+  while (const auto task = scheduler.CreateTask(0)) sources.push_back(task->sources.front());
+
+  ASSERT_THAT(sources, SizeIs(kSourceCount));
+  EXPECT_EQ(sources.front(), kLastReplicaDisk);
+}
+
 // All chunks are members of one stripe, so each avoids the destinations of the others.
 class ExclusiveAdvisor final : public DestinationAdvisor {
  public:
