@@ -158,6 +158,9 @@ bool ChunkLocator::HasIntactReplicas(ChunkId chunk_id) const {
     }
     if (std::ranges::count(racks, server.rack_index) == 0) racks.push_back(server.rack_index);
   }
+  if (state_.GetClusterState().GetChunks().FindChunk(chunk_id)->is_single_copy) {
+    return !racks.empty();
+  }
   return kStandardRedundancy.HasEnoughRacks(racks.size());
 }
 
