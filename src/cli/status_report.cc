@@ -170,6 +170,12 @@ std::string FormatTeamLoad(const proto::ClusterStatus::TeamLoad& team) {
                          FormatRate(team.committed_bytes_per_second()));
 }
 
+// Every cold code survives a rack, but only while its stripes are complete and spread.
+uint32_t CountToleratedColdRackFailures(const proto::ColdStatus& cold) {
+  if (cold.cold_bytes() == 0) return UINT32_MAX;
+  return cold.has_min_margin() || cold.crowded_stripes() > 0 ? 0 : 1;
+}
+
 Json ConvertMessageToJson(const Message& message);
 
 Json ConvertFieldToJson(const Message& message, const FieldDescriptor* field) {
@@ -197,6 +203,8 @@ Json ConvertFieldToJson(const Message& message, const FieldDescriptor* field) {
       return reflection.GetDouble(message, field);
     case FieldDescriptor::TYPE_UINT32:
       return reflection.GetUInt32(message, field);
+    case FieldDescriptor::TYPE_INT32:
+      return reflection.GetInt32(message, field);
     case FieldDescriptor::TYPE_INT64:
       return reflection.GetInt64(message, field);
     case FieldDescriptor::TYPE_FIXED64:
@@ -273,11 +281,24 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
         FormatCount(chunks.single_replica(), "chunk"));
   }
+  if (const int margin = status.cold().min_margin();
+      status.cold().cold_bytes() > 0 && status.cold().has_min_margin()) {
+    return absl::StrFormat(
+        "%s: repair is needed for %s. The weakest stripe can lose %s.",
+        margin >= kMinSafeMargin ? "Data is safe but degraded" : "DATA IS AT RISK",
+        FormatCount(chunks.under_replicated(), "chunk"),
+        FormatCount(std::max(margin, 0), "more member"));
+  }
   if (chunks.under_replicated() > 0) {
     return absl::StrFormat(
         "Data is safe but degraded: only two racks hold %s. It survives 1 more "
         "rack failure.",
         FormatCount(chunks.under_replicated(), "chunk"));
+  }
+  if (status.cold().cold_bytes() > 0 && status.cold().crowded_stripes() > 0) {
+    return absl::StrFormat(
+        "Data is safe but degraded: too many members share a server, rack or zone in %s.",
+        FormatCount(status.cold().crowded_stripes(), "cold stripe"));
   }
   if (status.cold().cold_bytes() > 0) {
     return "Data is safe: standard chunks are in three racks and survive any 2 rack failures. Cold "
@@ -400,7 +421,11 @@ std::string FormatColdProgress(const proto::ColdStatus& cold) {
   };
   add_part(cold.bytes_to_encode(), "encode", cold.inactive_reason());
   add_part(cold.bytes_to_reduce(), "reduce to one copy", cold.reduction_wait_reason());
-  add_part(cold.bytes_to_restore(), "restore to three copies", "");
+  add_part(cold.bytes_to_restore(), "restore to three copies", cold.restoration_wait_reason());
+  if (cold.crowded_stripes() > 0) {
+    parts.push_back(FormatCount(cold.crowded_stripes(), "stripe") + " to spread" +
+                    (cold.stripes_to_spread() == 0 ? " (no server has room)" : ""));
+  }
   if (cold.stripes_to_replace() > 0)
     parts.push_back(FormatCount(cold.stripes_to_replace(), "stripe") + " to replace");
   return absl::StrJoin(parts, ", ");
@@ -423,10 +448,12 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status) {
   const bool is_decodable = status.chunks().recoverable() > 0 &&
                             status.chunks().unavailable() == 0 && status.freeze_reason().empty() &&
                             !status.is_awaiting_server_quorum();
-  Json report = {{"safety",
-                  {{"is_all_data_readable", rack_count > 0 || is_decodable},
-                   {"tolerated_rack_failures", std::max(rack_count, 1U) - 1},
-                   {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
+  Json report = {
+      {"safety",
+       {{"is_all_data_readable", rack_count > 0 || is_decodable},
+        {"tolerated_rack_failures",
+         std::min(std::max(rack_count, 1U) - 1, CountToleratedColdRackFailures(status.cold()))},
+        {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
   return report;

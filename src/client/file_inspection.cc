@@ -180,7 +180,7 @@ Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool veri
   co_return check;
 }
 
-// Adds the ranges of `part` whose intact replicas are in fewer than three racks to `check`.
+// Adds the ranges of `part` whose intact replicas are in too few racks to `check`.
 void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& problems,
                     FileCheck& check) {
   if (part.extent->extent().chunk_id() == 0) return;
@@ -189,6 +189,11 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
     boundaries.insert({problem.range.offset, problem.range.offset + problem.range.length});
   }
   boundaries.erase(part.range.offset);
+  // A cold chunk lists fewer than three replicas until its conversion to standard is complete.
+  const RedundancyPolicy policy(
+      part.extent->is_single_copy()
+          ? 1
+          : std::clamp<size_t>(part.extent->replicas_size(), 1, kReplicaCount));
   uint64_t start = part.range.offset;
   for (const uint64_t end : boundaries) {
     std::set<std::string> racks;
@@ -208,7 +213,7 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       if (!replica.is_disk_unhealthy() && replica.state() != "suspect")
         racks.insert(replica.rack());
     }
-    if (!kStandardRedundancy.HasEnoughRacks(racks.size())) {
+    if (!policy.HasEnoughRacks(racks.size())) {
       std::vector<FileRange>& unreadable_ranges =
           has_unreachable_replica ? check.unavailable_ranges : check.lost_ranges;
       AppendRange({start, end - start},

@@ -11,6 +11,15 @@ constexpr size_t kExtentsPerSlice = 1024;
 // Reading an extent of this size takes about as long as one seek of a spinning disk.
 constexpr uint64_t kMaxSmallExtentBytes = 1 * kMiB;
 
+// Such a chunk is rebuilt, so its intact extents need no salvage.
+bool IsColdStripeDecodable(const ClusterState& state, ChunkId chunk_id) {
+  const Stripe* stripe =
+      state.GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  return stripe != nullptr && std::ranges::count_if(stripe->chunk_ids, [&](ChunkId member_id) {
+                                return LacksGoodReplica(state, member_id);
+                              }) <= stripe->parity_count;
+}
+
 }  // namespace
 
 bool LacksGoodReplica(const ClusterState& state, ChunkId chunk_id) {
@@ -71,7 +80,10 @@ CompactionPlanner::ExtentKind CompactionPlanner::ClassifyExtent(uint64_t file_of
   const bool is_small =
       extent.length() < std::min(kMaxSmallExtentBytes, options_.chunk_bytes / kMinRunLength);
   const bool is_damaged = LacksGoodReplica(state_.GetClusterState(), extent.chunk_id());
-  if (is_damaged && extent.length() == chunk.length) return ExtentKind::kKept;
+  if (is_damaged && (extent.length() == chunk.length ||
+                     IsColdStripeDecodable(state_.GetClusterState(), extent.chunk_id()))) {
+    return ExtentKind::kKept;
+  }
   if (!chunk.is_sealed || (!is_small && !is_damaged && chunk.referenced_bytes > chunk.length / 2)) {
     return ExtentKind::kKept;
   }

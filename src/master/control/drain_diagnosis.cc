@@ -30,6 +30,17 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
   const auto [redundancy, request] =
       AssessChunk(GetChunkCopies(context.GetChunks(), chunk_id), context.GetCatalog().GetDisks());
   if (redundancy >= Redundancy::kNoLiveRack) {
+    const ClusterState& state = context.GetState();
+    if (state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD)) {
+      return absl::StrFormat("chunk %016x must be rebuilt from its stripe; see `rackfs status`",
+                             chunk_id);
+    }
+    if (state.GetChunks().FindChunk(chunk_id)->is_single_copy) {
+      return absl::StrFormat(
+          "chunk %016x is kept for a lagging master or for the latest backup; run `rackfs "
+          "master-state backup`",
+          chunk_id);
+    }
     return absl::StrFormat("chunk %016x has no good replica on a live server; run `rackfs fsck`",
                            chunk_id);
   }

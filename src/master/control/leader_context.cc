@@ -152,6 +152,17 @@ proto::LeaderStamp LeaderContext::CreateStamp() const {
   return stamp;
 }
 
+DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id) {
+  DiskList disks;
+  for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
+    if (replica.state == ReplicaState::kGood &&
+        context.GetCatalog().GetDisk(replica.disk_index).condition == DiskCondition::kHealthy) {
+      disks.push_back(DiskIndex{replica.disk_index});
+    }
+  }
+  return disks;
+}
+
 double GetRateFraction(bool is_set, double value) {
   if (!is_set) return 1;
   return value > 0 ? std::clamp(value, 0.001, 1.0) : 0;

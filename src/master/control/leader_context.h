@@ -170,6 +170,9 @@ class LeaderContext : public ControlEnvironment {
   PendingCalls unregistered_calls_;
 };
 
+// Returns the healthy disks with a good replica of the chunk, which must exist.
+DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id);
+
 // Interprets one field of a BackgroundPolicy: the result is in [0, 1], and 1 if it is not set.
 double GetRateFraction(bool is_set, double value);
 

@@ -49,7 +49,7 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       scrubber_(context_, checker_, budget_, repair_queue_),
       repair_queue_(context_.GetCatalog(), budget_),
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_, &stripe_spreads_),
-      tracker_(context_, repair_queue_,
+      tracker_(context_, repair_queue_, stripe_spreads_,
                {.on_chunk_changed = std::bind_front(&LeaderTerm::ExamineChunk, this),
                 .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
                 .on_chunk_verified =
@@ -138,6 +138,9 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   }
   if (context_.master.HasStorageRules()) {
     *status.mutable_cold() = chunk_classes_.status;
+    if (const auto& margins = tracker_.GetStripeOutages().GetMargins(); !margins.empty()) {
+      status.mutable_cold()->set_min_margin(margins.begin()->first);
+    }
     if (const std::optional<TimePoint> survey_time = chunk_classes_.survey_time) {
       status.mutable_cold()->set_scan_age_ms(ToMilliseconds(context_.GetTime() - *survey_time) + 1);
     }

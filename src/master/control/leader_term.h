@@ -42,6 +42,7 @@ class LeaderTerm final : public ClusterObserver {
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
   DeletionChecker& GetDeletionChecker() { return deletion_checker_; }
+  ReplicaChecker& GetReplicaChecker() { return checker_; }
   RedundancyTracker& GetTracker() { return tracker_; }
   BandwidthBudget& GetBudget() { return budget_; }
   bool HasWaitingRepairs() const { return repair_queue_.GetOfferedByteCount() > 0; }

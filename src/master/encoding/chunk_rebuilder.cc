@@ -198,7 +198,7 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
       context_.GetState(), *stripe,
       [&](ChunkId member_id) { return SelectSources(member_id, attempt_count); }));
   const DiskList holders = SelectSources(chunk_id, attempt_count);
-  const std::optional<DiskIndex> destination = ChooseDestination(chunk_id, holders, attempt_count);
+  const std::optional<DiskIndex> destination = ChooseDestination(candidate, holders, attempt_count);
   if (!destination || !CanDecodeMember(*layout, chunk_id)) return std::nullopt;
   if (stripe->IsCold() && attempt_count == 0) RemoveSpareSources(*layout, chunk_id);
   const size_t input_count = stripe->GetDataChunkIds().size();
@@ -251,15 +251,28 @@ void ChunkRebuilder::RemoveSpareSources(proto::StripeLayout& layout, ChunkId chu
   }
 }
 
-std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(ChunkId chunk_id,
+std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& candidate,
                                                            const DiskList& holders,
                                                            uint32_t attempt_count) const {
   const DiskCatalog& catalog = context_.GetCatalog();
+  const ChunkId chunk_id = candidate.chunk_id;
   // Repair in place preserves the copyset.
   for (const DiskIndex disk : holders) {
     if (attempt_count == 0 && catalog.GetDisk(disk).IsWritable()) return disk;
   }
-  const std::vector<DiskIndex>& disks = catalog.GetWritableDisks();
+  // Like a last replica, an urgent member may use the reserve of a full disk.
+  std::vector<DiskIndex> reserve_disks;
+  if (candidate.is_urgent && catalog.GetWritableDisks().empty()) {
+    for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
+      const DiskView& view = catalog.GetDisk(disk);
+      if (view.IsInService() && view.is_full &&
+          view.available_bytes > context_.GetChunks().FindChunk(chunk_id)->length) {
+        reserve_disks.push_back(disk);
+      }
+    }
+  }
+  const std::vector<DiskIndex>& disks =
+      catalog.GetWritableDisks().empty() ? reserve_disks : catalog.GetWritableDisks();
   if (disks.empty()) return std::nullopt;
   DiskList candidates(std::min(disks.size(), kDestinationSampleCount));
   // A stripe may have room in only one rack, so a small cluster offers every disk.

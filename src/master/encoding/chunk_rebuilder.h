@@ -60,7 +60,7 @@ class ChunkRebuilder {
   DiskList SelectSources(ChunkId chunk_id, uint32_t attempt_count) const;
   // Keeps the sources of only as many members as decoding needs, by their free rates.
   void RemoveSpareSources(proto::StripeLayout& layout, ChunkId chunk_id) const;
-  std::optional<DiskIndex> ChooseDestination(ChunkId chunk_id, const DiskList& holders,
+  std::optional<DiskIndex> ChooseDestination(const Candidate& candidate, const DiskList& holders,
                                              uint32_t attempt_count) const;
   uint64_t GetAvailableRate(const ResourceList& resources) const;
 

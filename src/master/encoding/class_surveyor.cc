@@ -83,6 +83,8 @@ Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
   status.set_bytes_to_restore(status_.bytes_to_restore());
   status.set_remainder_bytes(status_.remainder_bytes());
   status.set_stripes_to_replace(status_.stripes_to_replace());
+  status.set_crowded_stripes(status_.crowded_stripes());
+  status.set_stripes_to_spread(status_.stripes_to_spread());
   classes_.survey_time = start_time;
   co_return std::move(survey_);
 }
@@ -224,6 +226,7 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
   }
   status_.set_bytes_to_restore(status_.bytes_to_restore() + restored_bytes);
   status_.set_bytes_to_reduce(status_.bytes_to_reduce() + unreduced_bytes);
+  if (occupied_count > 0) RequestMoves(stripe);
   // The log removes a stripe without references when its last hold ends.
   if (referenced_count == 0 || restored_bytes > 0) return;
   if (occupied_count == 0) {
@@ -240,7 +243,6 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
     return;
   }
-  if (unreduced_bytes > 0) RequestMoves(stripe);
   if (code_) MeasureSpace(stripe, occupied_count, team_id);
 }
 
@@ -290,12 +292,13 @@ void ClassSurveyor::SelectSparseStripes() {
 
 void ClassSurveyor::RequestMoves(const Stripe& stripe) {
   RedundancyTracker& tracker = term_.GetTracker();
-  if (tracker.GetMoves().size() >= kMaxMoveCount) return;
   const DiskCatalog& catalog = context_.GetCatalog();
   // A member with fewer candidates comes first, so those without a position have three copies.
   std::vector<std::pair<ChunkId, DiskList>> members;
+  bool is_moving = false;
   for (const ChunkId chunk_id : stripe.chunk_ids) {
     const auto move = tracker.GetMoves().find(chunk_id);
+    is_moving |= move != tracker.GetMoves().end();
     members.emplace_back(chunk_id, move != tracker.GetMoves().end()
                                        ? DiskList{move->second.destination}
                                        : ListGoodDisks(context_, chunk_id));
@@ -307,7 +310,9 @@ void ClassSurveyor::RequestMoves(const Stripe& stripe) {
   ColdLayout layout(catalog, stripe);
   std::erase_if(members, [&](const auto& member) { return layout.AddMember(member.second); });
   for (const auto& [chunk_id, disks] : members) {
-    if (disks.size() != kReplicaCount || !tracker.IsChunkOrdinary(chunk_id)) continue;
+    is_moving |= tracker.GetMoves().size() >= kMaxMoveCount;
+    if (tracker.GetMoves().size() >= kMaxMoveCount) break;
+    if (!tracker.IsChunkOrdinary(chunk_id)) continue;
     // Returns the replica that one on `destination` can replace without a loss of racks or zones.
     const auto find_source = [&](DiskIndex destination) {
       return std::ranges::find_if(disks, [&](DiskIndex source) {
@@ -320,10 +325,14 @@ void ClassSurveyor::RequestMoves(const Stripe& stripe) {
     const std::optional<DiskIndex> destination = ChooseColdDisk(
         catalog, layout, [&](DiskIndex disk) { return find_source(disk) != disks.end(); },
         std::bind_front(&Runtime::GetRandomBelow, &context_.runtime));
-    if (!destination) return;
+    if (!destination) break;
     layout.AddMember({&*destination, 1});
     tracker.RequestMove(chunk_id, {*find_source(*destination), *destination});
+    term_.GetStripeSpreads().RecordCopy(chunk_id, *destination);
+    is_moving = true;
   }
+  if (!members.empty()) status_.set_crowded_stripes(status_.crowded_stripes() + 1);
+  if (is_moving) status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
 }
 
 Task<> ClassSurveyor::RemoveStripe(StripeId stripe_id) {

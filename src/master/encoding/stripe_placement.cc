@@ -4,17 +4,6 @@
 
 namespace rackfs {
 
-DiskList ListGoodDisks(const LeaderContext& context, ChunkId chunk_id) {
-  DiskList disks;
-  for (const Replica& replica : context.GetChunks().GetReplicas(chunk_id)) {
-    if (replica.state == ReplicaState::kGood &&
-        context.GetCatalog().GetDisk(replica.disk_index).condition == DiskCondition::kHealthy) {
-      disks.push_back(DiskIndex{replica.disk_index});
-    }
-  }
-  return disks;
-}
-
 absl::StatusOr<StripeShape> ChooseStripeShape(LeaderTerm& term) {
   const DiskCatalog& catalog = term.GetContext().GetCatalog();
   const SpreadCapacity& capacity = term.GetStripeSpreads().GetCapacity();

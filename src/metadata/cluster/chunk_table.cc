@@ -139,6 +139,7 @@ void ChunkTable::RemoveChunk(ChunkId chunk_id) {
   ChargeOwner(slot,
               std::exchange(records_.GetMutable(slot), {.tag = static_cast<uint32_t>(chunk_id)}));
   ReleaseSlot(slot);
+  irregular_slots_.erase(slot);
 }
 
 void ChunkTable::SetCommittedPrefix(ChunkId chunk_id, uint32_t length, uint32_t crc32c) {
@@ -171,6 +172,7 @@ void ChunkTable::SetSingleCopy(ChunkId chunk_id, bool is_single_copy) {
   const ChunkRecord old_record = records_[slot];
   records_.GetMutable(slot).is_single_copy = is_single_copy;
   ChargeOwner(slot, old_record);
+  UpdateIrregularSlots(slot);
 }
 
 uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta) {
@@ -186,7 +188,7 @@ uint64_t ChunkTable::ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta)
 
 void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
-  RACKFS_CHECK(replicas.size() >= records_[slot].GetCopyCount());
+  RACKFS_CHECK(!replicas.empty());
   IndexReplicas(slot, /*is_addition=*/false);
   auto& first_replicas = records_.GetMutable(slot).first_replicas;
   const size_t first_count = std::min(replicas.size(), first_replicas.size());
@@ -194,12 +196,13 @@ void ChunkTable::SetReplicas(ChunkId chunk_id, const ReplicaList& replicas) {
   std::copy_n(replicas.begin(), first_count, first_replicas.begin());
   SetExtraReplicas(slot, std::span(replicas).subspan(first_count));
   IndexReplicas(slot, /*is_addition=*/true);
+  UpdateIrregularSlots(slot);
 }
 
 void ChunkTable::LoadRecord(const ChunkRecord& record) {
   const ChunkSlot slot = records_.AddElement();
   records_.GetMutable(slot) = record;
-  if (record.IsFree()) ReleaseSlot(slot);
+  record.IsFree() ? ReleaseSlot(slot) : UpdateIrregularSlots(slot);
 }
 
 void ChunkTable::LoadOwner(TeamId owner) {
@@ -245,6 +248,14 @@ void ChunkTable::BuildInventories(size_t disk_count) {
 void ChunkTable::ReleaseSlot(ChunkSlot slot) {
   ++unused_slot_count_;
   if (GetGeneration(records_[slot].tag) < kMaxGeneration) reusable_slots_.insert(slot);
+}
+
+void ChunkTable::UpdateIrregularSlots(ChunkSlot slot) {
+  const ChunkRecord& record = records_[slot];
+  const size_t used_count = std::ranges::count_if(record.first_replicas, [](Replica replica) {
+    return replica.disk_index != kUnusedDiskIndex;
+  });
+  SetMembership(irregular_slots_, slot, used_count != record.GetCopyCount());
 }
 
 void ChunkTable::ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record) {

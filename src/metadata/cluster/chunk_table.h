@@ -53,8 +53,8 @@ struct ChunkRecord {
   uint32_t crc32c = 0;
   uint32_t length : 31 = 0;
   bool is_sealed : 1 = false;
-  // A chunk lists at least as many replicas as its copy count; unused entries come last. In a free
-  // slot all three have disk index zero.
+  // A chunk lists at least as many replicas as its copy count, except after RestoreCopies. Unused
+  // entries come last. In a free slot all three have disk index zero.
   std::array<Replica, kReplicaCount> first_replicas = {};
 
   bool IsFree() const { return first_replicas[0].disk_index == first_replicas[1].disk_index; }
@@ -131,6 +131,9 @@ class ChunkTable {
   // The chunks that list more than three replicas. Each has an entry in one shard.
   const ExtraReplicas& GetExtraReplicas() const { return extra_replicas_; }
 
+  // The other chunks whose replica count differs from their copy count.
+  const absl::btree_set<ChunkSlot>& GetIrregularSlots() const { return irregular_slots_; }
+
   // True if the table has issued `chunk_id` in `epoch`, whether or not the chunk still exists.
   bool WasIssued(ChunkId chunk_id, uint32_t epoch) const;
 
@@ -148,7 +151,7 @@ class ChunkTable {
   // Adds `byte_delta` to the referenced bytes and returns the new value.
   uint64_t ChangeReferencedBytes(ChunkId chunk_id, int64_t byte_delta);
 
-  // `replicas` must name distinct disks, at least as many as the copy count.
+  // `replicas` must name distinct disks, and must not be empty.
   void SetReplicas(ChunkId chunk_id, const ReplicaList& replicas);
 
   Records::Capture CaptureRecords() { return records_.CaptureElements(); }
@@ -175,6 +178,7 @@ class ChunkTable {
   };
 
   void ReleaseSlot(ChunkSlot slot);
+  void UpdateIrregularSlots(ChunkSlot slot);
 
   // Updates the overhead of the owner of `slot`, whose record has changed from `old_record`.
   void ChargeOwner(ChunkSlot slot, const ChunkRecord& old_record);
@@ -193,6 +197,7 @@ class ChunkTable {
   std::vector<DiskInventory> inventories_;
   // Excludes slots whose generation is exhausted.
   absl::btree_set<ChunkSlot> reusable_slots_;
+  absl::btree_set<ChunkSlot> irregular_slots_;
   uint64_t unused_slot_count_ = 0;
 };
 

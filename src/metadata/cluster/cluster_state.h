@@ -216,6 +216,7 @@ class ClusterState {
   absl::Status StartStripe(const proto::StartStripe& command);
   absl::Status CommitStripe(const proto::CommitStripe& command);
   absl::Status RemoveStripe(const proto::RemoveStripe& command);
+  absl::Status RestoreCopies(const proto::RestoreCopies& command);
   // These two change stripes_, and register or delete the staging replicas.
   void AddStripe(Stripe stripe);
   Stripe ExtractStripe(StripeId stripe_id);
@@ -230,10 +231,11 @@ class ClusterState {
   absl::StatusOr<DiskIndex> ResolveDisk(DiskId disk_id) const;
   absl::StatusOr<ServerIndex> ResolveServer(const std::string& name) const;
 
-  // Returns the indexes of `disk_ids` if they are three available, reconciled, non-draining disks
-  // in three racks.
-  std::optional<std::array<DiskIndex, kReplicaCount>> ResolveSafeDisks(
-      const google::protobuf::RepeatedField<uint64_t>& disk_ids) const;
+  // Returns the indexes of `disk_ids` if they are `copy_count` available, reconciled, non-draining
+  // disks in distinct racks.
+  std::optional<DiskList> ResolveSafeDisks(
+      const google::protobuf::RepeatedField<uint64_t>& disk_ids,
+      size_t copy_count = kReplicaCount) const;
 
   ChunkId CreateChunk(std::span<const DiskIndex> disks, TeamId owner);
   void CollectChunks();
@@ -242,6 +244,8 @@ class ClusterState {
   void SealChunk(ChunkId chunk_id);
   void SealChunksOnDisk(DiskIndex disk_index);
   void SetReplicaState(ChunkId chunk_id, DiskIndex disk_index, ReplicaState state);
+  // Removes a listed replica from the chunk table, and schedules its deletion.
+  void TrimReplica(ChunkId chunk_id, DiskIndex disk_index);
   void ScheduleDeletion(ChunkId chunk_id, DiskIndex disk_index, uint32_t length,
                         TeamId owner = kAdministratorTeamId);
   void ChargeLoadedDeletions();

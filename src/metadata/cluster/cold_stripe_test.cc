@@ -129,5 +129,36 @@ TEST_F(ColdStripeTest, ReplacementMustContainAndSpreadTheSingleCopies) {
   ASSERT_OK(CommitStripe(StartStripe({chunk_ids_[0], chunk_ids_[2]}).value()));
 }
 
+TEST_F(ColdStripeTest, RestoredChunkDependsOnItsStripeUntilItHasThreeReplicas) {
+  ASSERT_OK(CommitStripe(StartStripe({chunk_ids_[0], chunk_ids_[1]}).value()));
+  ReloadState(/*single_copy_disk=*/1);
+  const ChunkId chunk_id = chunk_ids_[0];
+  ASSERT_OK(Apply(StrFormat("restore_copies {chunk_ids: %d}", chunk_id)));
+  for (const DiskId disk_id : {2, 3}) {
+    ReloadState();
+    EXPECT_TRUE(state_.DependsOnColdStripe(chunk_id));
+    EXPECT_THAT(state_.GetChunks().GetIrregularSlots(),
+                testing::ElementsAre(GetChunkSlot(chunk_id)));
+    FinishRepair(StartRepair(chunk_id, disk_id), chunk_id);
+    TrimReplica(chunk_id, disk_id, "1");
+  }
+  EXPECT_FALSE(state_.DependsOnColdStripe(chunk_id));
+  EXPECT_TRUE(state_.GetChunks().GetIrregularSlots().empty());
+}
+
+TEST_F(ColdStripeTest, SingleCopyIsTrimmedOnlyBesideAnotherGoodReplica) {
+  ASSERT_OK_AND_ASSIGN(const Stripe stripe, StartStripe({chunk_ids_[0]}));
+  ASSERT_OK(CommitStripe(stripe));
+  const ChunkId parity_id = stripe.chunk_ids.back();
+  ASSERT_OK(Apply(StrFormat("restore_copies {chunk_ids: %d}", parity_id)));
+  TrimReplica(parity_id, 8, "8");
+  TrimReplica(parity_id, 8, "4");
+  TrimReplica(parity_id, 8, "");
+  FinishRepair(StartRepair(parity_id, 4), parity_id);
+  EXPECT_THAT(GetDiskIds(parity_id), testing::ElementsAre(8, 4));
+  TrimReplica(parity_id, 8, "4");
+  EXPECT_THAT(GetDiskIds(parity_id), testing::ElementsAre(4));
+}
+
 }  // namespace
 }  // namespace rackfs

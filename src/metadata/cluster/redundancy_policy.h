@@ -50,12 +50,18 @@ class CopySpread {
   size_t zone_count_ = 0;
 };
 
+// The *margin* of a stripe is the number of its available members minus those that decoding needs.
+// From this margin on, its members are readable after any further failure of one server.
+inline constexpr int kMinSafeMargin = 2;
+
 // Decides how many copies a chunk needs, in which failure domains, and how many more failures it
 // tolerates. Each copy needs a rack of its own, and gets a zone of its own if one is writable.
 // Performs no I/O.
 class RedundancyPolicy {
  public:
-  explicit constexpr RedundancyPolicy(size_t copy_count) : copy_count_(copy_count) {}
+  // `cold_margin` is the margin of the chunk's cold stripe, and zero without one.
+  explicit constexpr RedundancyPolicy(size_t copy_count, int cold_margin = 0)
+      : copy_count_(copy_count), cold_margin_(cold_margin) {}
 
   constexpr size_t GetCopyCount() const { return copy_count_; }
 
@@ -72,6 +78,13 @@ class RedundancyPolicy {
   // parity of the standard class does not count, so it never makes a repair less urgent.
   static int CountToleratedFailures(const CopySpread& spread) {
     return static_cast<int>(spread.GetRackCount()) - 1;
+  }
+
+  constexpr bool HasSafeMargin() const { return cold_margin_ >= kMinSafeMargin; }
+
+  // True if the chunk lacks copies, and one more failure can make it unreadable.
+  bool IsEndangered(const CopySpread& spread) const {
+    return !IsSatisfied(spread) && CountToleratedFailures(spread) <= 0 && !HasSafeMargin();
   }
 
   // True if a chunk with `spread` may get a copy in `domain`. `requires_new_zone` holds if a zone
@@ -91,6 +104,7 @@ class RedundancyPolicy {
 
  private:
   size_t copy_count_;
+  int cold_margin_;
 };
 
 // The policy of every new chunk.

@@ -81,24 +81,28 @@ absl::Status ClusterState::TrimReplicas(const proto::TrimReplicas& command) {
   for (const proto::TrimReplicas::Item& item : command.items()) {
     const ChunkId chunk_id = item.chunk_id();
     const std::optional<DiskIndex> disk_index = servers_.FindDisk(item.disk_id());
-    const auto verified_disks = ResolveSafeDisks(item.verified_disk_ids());
-    if (!disk_index || !verified_disks || IsRepairRunning(chunk_id, *disk_index)) continue;
-    const std::optional<ReplicaState> state = chunks_.FindReplica(chunk_id, *disk_index);
+    if (!disk_index || !chunks_.FindReplica(chunk_id, *disk_index)) continue;
+    const auto verified_disks =
+        ResolveSafeDisks(item.verified_disk_ids(), chunks_.FindChunk(chunk_id)->GetCopyCount());
+    if (!verified_disks || IsRepairRunning(chunk_id, *disk_index)) continue;
     const bool is_redundant = std::ranges::all_of(*verified_disks, [&](DiskIndex verified_disk) {
       return verified_disk != *disk_index &&
              chunks_.FindReplica(chunk_id, verified_disk) == ReplicaState::kGood;
     });
-    if (!state || !is_redundant) continue;
-
-    ReplicaList replicas = chunks_.GetReplicas(chunk_id);
-    replicas.erase(std::ranges::find_if(
-        replicas, [&](const Replica& replica) { return replica.disk_index == *disk_index; }));
-    chunks_.SetReplicas(chunk_id, replicas);
-    ScheduleDeletion(chunk_id, *disk_index,
-                     state == ReplicaState::kMissing ? 0 : chunks_.FindChunk(chunk_id)->length);
-    NotifyChunkChanged(chunk_id);
+    if (is_redundant) TrimReplica(chunk_id, *disk_index);
   }
   return absl::OkStatus();
+}
+
+void ClusterState::TrimReplica(ChunkId chunk_id, DiskIndex disk_index) {
+  ReplicaList replicas = chunks_.GetReplicas(chunk_id);
+  const auto* replica = std::ranges::find_if(
+      replicas, [&](const Replica& candidate) { return candidate.disk_index == disk_index; });
+  const bool is_stored = replica->state != ReplicaState::kMissing;
+  replicas.erase(replica);
+  chunks_.SetReplicas(chunk_id, replicas);
+  ScheduleDeletion(chunk_id, disk_index, is_stored ? chunks_.FindChunk(chunk_id)->length : 0);
+  NotifyChunkChanged(chunk_id);
 }
 
 absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {

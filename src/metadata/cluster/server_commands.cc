@@ -271,10 +271,10 @@ absl::StatusOr<ServerIndex> ClusterState::ResolveServer(const std::string& name)
   return absl::NotFoundError(absl::StrFormat("unknown chunkserver: name=%s", name));
 }
 
-std::optional<std::array<DiskIndex, kReplicaCount>> ClusterState::ResolveSafeDisks(
-    const google::protobuf::RepeatedField<uint64_t>& disk_ids) const {
-  if (disk_ids.size() != kStandardRedundancy.GetCopyCount()) return std::nullopt;
-  std::array<DiskIndex, kReplicaCount> disks = {};
+std::optional<DiskList> ClusterState::ResolveSafeDisks(
+    const google::protobuf::RepeatedField<uint64_t>& disk_ids, size_t copy_count) const {
+  if (std::cmp_not_equal(disk_ids.size(), copy_count)) return std::nullopt;
+  DiskList disks;
   CopySpread spread;
   for (const DiskId disk_id : disk_ids) {
     const std::optional<DiskIndex> index = servers_.FindDisk(disk_id);
@@ -284,7 +284,7 @@ std::optional<std::array<DiskIndex, kReplicaCount>> ClusterState::ResolveSafeDis
     if (!disk.is_reconciled || disk.is_draining || !spread.AddCopy({rack})) {
       return std::nullopt;
     }
-    disks[spread.GetRackCount() - 1] = *index;
+    disks.push_back(*index);
   }
   return disks;
 }

@@ -34,7 +34,7 @@ bool AreReplicasValid(std::span<const Replica> replicas, size_t disk_count) {
 
 bool IsChunkValid(const ChunkRecord& chunk, size_t disk_count) {
   std::span<const Replica> replicas = chunk.first_replicas;
-  while (replicas.size() > chunk.GetCopyCount() && replicas.back().disk_index == kUnusedDiskIndex) {
+  while (replicas.size() > 1 && replicas.back().disk_index == kUnusedDiskIndex) {
     replicas = replicas.first(replicas.size() - 1);
   }
   return chunk.tag != 0 && AreReplicasValid(replicas, disk_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/chunk_generation.h"
+#include "master/control/placement/cold_layout.h"
 #include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -26,7 +27,7 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
 
   if (kind == RemovalKind::kFile) {
     if (const auto blocker = FindDiskBlocker(disk)) return blocker;
-    // Only a trim records a length. The chunk then keeps three verified replicas.
+    // Only a trim records a length. The chunk then keeps its verified replicas.
     const bool is_urgent = deletion.length != 0 &&
                            state.GetChunks().FindChunk(chunk_id) != nullptr && IsNearlyFull(disk);
     const DeletionDelayTracker& delays = context_.deletion_delay_tracker;
@@ -43,6 +44,11 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
     return std::nullopt;
   }
   if (IsChunkAtRisk(chunk_id)) return kMissingRedundancy;
+  // A drain or a full disk may have to free the space for the move that restores the spread.
+  if (IsColdStripeAtRisk(chunk_id,
+                         /*requires_spread=*/kind == RemovalKind::kFile && !IsNearlyFull(disk))) {
+    return kMissingRedundancy;
+  }
   if (!IsChunkVerified(disk, chunk_id, deletion)) return kVerification;
   return std::nullopt;
 }
@@ -159,7 +165,7 @@ bool DeletionChecker::MayMasterLackCompaction(ChunkId chunk_id,
 
 bool DeletionChecker::IsChunkVerified(DiskIndex disk, ChunkId chunk_id,
                                       const PendingDeletion& deletion) const {
-  // Only a trim, which has verified three replicas, records a length. That verification can be
+  // Only a trim, which has verified the other replicas, records a length. That verification can be
   // arbitrarily old if the server has been absent since.
   const LogIndex registration_index =
       context_.GetServers().GetServerOfDisk(disk).registration_log_index;
@@ -175,6 +181,18 @@ bool DeletionChecker::IsChunkAtRisk(ChunkId chunk_id) const {
   return AssessChunk(GetChunkCopies(context_.GetChunks(), chunk_id),
                      context_.GetCatalog().GetDisks())
              .redundancy > Redundancy::kSurplus;
+}
+
+bool DeletionChecker::IsColdStripeAtRisk(ChunkId chunk_id, bool requires_spread) const {
+  if (!context_.GetChunks().FindChunk(chunk_id)->is_single_copy) return false;
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  if (stripe == nullptr) return false;
+  ColdLayout layout(context_.GetCatalog(), *stripe);
+  return !std::ranges::all_of(stripe->chunk_ids, [&](ChunkId member_id) {
+    const DiskList disks = ListGoodDisks(context_, member_id);
+    return !disks.empty() && (!requires_spread || layout.AddMember(disks));
+  });
 }
 
 }  // namespace rackfs

@@ -24,7 +24,7 @@ enum class RemovalKind : uint8_t {
 // Thread ownership: belongs to the runtime. Lifetime: one term of leadership.
 class DeletionChecker {
  public:
-  // `request_verification` must lead to RecordVerification() once three replicas have been
+  // `request_verification` must lead to RecordVerification() once the required replicas have been
   // verified.
   DeletionChecker(LeaderContext& context, std::function<void(ChunkId)> request_verification)
       : context_(context), request_verification_(std::move(request_verification)) {}
@@ -59,6 +59,8 @@ class DeletionChecker {
   DeletionBlocker ExplainUnscheduledReplica(ChunkId chunk_id) const;
   bool MayMasterLackCompaction(ChunkId chunk_id, const PendingDeletion& deletion) const;
   bool IsChunkAtRisk(ChunkId chunk_id) const;
+  // True if the chunk has the copy count one, and its stripe lacks a member or its spread.
+  bool IsColdStripeAtRisk(ChunkId chunk_id, bool requires_spread) const;
   bool IsChunkVerified(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion) const;
 
   LeaderContext& context_;

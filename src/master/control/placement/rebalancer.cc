@@ -14,6 +14,7 @@ constexpr int kMinImbalancedRoundCount = 10;
 constexpr size_t kSamplesPerRound = 2048;
 constexpr size_t kSamplesPerSlice = 128;
 constexpr size_t kSlotsPerSlice = 1024;
+constexpr size_t kDestinationSampleCount = 4;
 constexpr size_t kMaxMoveCount = 4096;
 constexpr double kMaxIncomingBytes = kGiB;
 
@@ -141,13 +142,16 @@ std::optional<DiskIndex> Rebalancer::StartMigration(DiskIndex source) {
   const double half_length = chunks.FindChunk(chunk_id)->length / 2.0;
   const Balance& source_balance = balances_[source];
   DiskList kept_disks = ListKeptDisks(chunk_id, source);
-  if (source_balance.excess_bytes < half_length || kept_disks.empty() ||
+  if (source_balance.excess_bytes < half_length || !chunks.FindChunk(chunk_id)->is_sealed ||
       !tracker_.IsChunkOrdinary(chunk_id)) {
     return std::nullopt;
   }
 
   std::optional<DiskIndex> destination;
-  for (const DiskIndex candidate : placement_.FindSubstitutes(kept_disks)) {
+  // A single copy belongs to no copyset.
+  const DiskList candidates =
+      kept_disks.empty() ? SampleWritableDisks() : placement_.FindSubstitutes(kept_disks);
+  for (const DiskIndex candidate : candidates) {
     if (candidate >= balances_.size() || migrations_.contains(candidate) ||
         !context_.GetCatalog().KeepsZones(kept_disks, source, candidate)) {
       continue;
@@ -162,6 +166,13 @@ std::optional<DiskIndex> Rebalancer::StartMigration(DiskIndex source) {
   }
   if (destination) migrations_[*destination] = {source, std::move(kept_disks)};
   return destination;
+}
+
+DiskList Rebalancer::SampleWritableDisks() const {
+  const std::vector<DiskIndex>& disks = context_.GetCatalog().GetWritableDisks();
+  DiskList samples(std::min(disks.size(), kDestinationSampleCount));
+  for (DiskIndex& disk : samples) disk = disks[context_.runtime.GetRandomBelow(disks.size())];
+  return samples;
 }
 
 Task<size_t> Rebalancer::ContinueMigration(DiskIndex destination) {
@@ -179,7 +190,8 @@ Task<size_t> Rebalancer::ContinueMigration(DiskIndex destination) {
       break;
     }
     migration.next_slot = *slot + 1;
-    if (ListKeptDisks(chunk_id, move.source) == migration.kept_disks &&
+    if (chunks.FindChunk(chunk_id)->is_sealed &&
+        ListKeptDisks(chunk_id, move.source) == migration.kept_disks &&
         tracker_.IsChunkOrdinary(chunk_id) &&
         spreads_.KeepsSpread(chunk_id, migration.kept_disks, destination)) {
       CountMove(move, chunks.FindChunk(chunk_id)->length);
@@ -201,11 +213,9 @@ bool Rebalancer::KeepsBalance(ReplicaMove move, double byte_count) const {
 }
 
 DiskList Rebalancer::ListKeptDisks(ChunkId chunk_id, DiskIndex source) const {
-  const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
   DiskList kept_disks;
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
-    if (record.is_sealed && replica.disk_index != source)
-      kept_disks.push_back(DiskIndex{replica.disk_index});
+    if (replica.disk_index != source) kept_disks.push_back(DiskIndex{replica.disk_index});
   }
   std::ranges::sort(kept_disks);
   return kept_disks;

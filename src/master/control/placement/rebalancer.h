@@ -63,6 +63,7 @@ class Rebalancer {
 
   // Returns the sorted other disks of a chunk of `source`, or none if the chunk is open.
   DiskList ListKeptDisks(ChunkId chunk_id, DiskIndex source) const;
+  DiskList SampleWritableDisks() const;
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;

@@ -1,7 +1,12 @@
 #include "master/control/placement/stripe_spread_tracker.h"
 
 #include <algorithm>
+#include <iterator>
+#include <tuple>
 #include <utility>
+
+#include "common/replica_digest.h"
+#include "master/control/placement/cold_layout.h"
 
 namespace rackfs {
 namespace {
@@ -10,6 +15,8 @@ constexpr Duration kRoundInterval = 1s;
 constexpr size_t kStripesPerStep = 8;
 constexpr size_t kStripesPerSlice = 8 * kStripesPerStep;
 constexpr size_t kWeakStripesPerRound = 256;
+// The single copies of one disk go to about this many others, so that they share repair groups.
+constexpr size_t kDestinationsPerSource = 32;
 
 }  // namespace
 
@@ -48,6 +55,15 @@ void StripeSpreadTracker::RecordChunkChange(ChunkId chunk_id, bool has_running_t
 
 DiskList StripeSpreadTracker::FindConflicts(ChunkId chunk_id, const DiskList& kept_disks,
                                             const DiskList& candidates) const {
+  if (IsColdCopy(chunk_id, kept_disks) && !candidates.empty()) {
+    const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
+    const auto get_excess = [&](DiskIndex disk) { return occupancy.ComputeExcess(disk); };
+    const ColdExcess min_excess = get_excess(std::ranges::min(candidates, {}, get_excess));
+    DiskList conflicts;
+    std::ranges::copy_if(candidates, std::back_inserter(conflicts),
+                         [&](DiskIndex disk) { return get_excess(disk) > min_excess; });
+    return conflicts;
+  }
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   if (stripe == nullptr || candidates.size() < 2) return {};
   return FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
@@ -57,6 +73,88 @@ DiskList StripeSpreadTracker::FindConflicts(ChunkId chunk_id, const DiskList& ke
 
 void StripeSpreadTracker::RecordCopy(ChunkId chunk_id, DiskIndex destination) {
   copy_destinations_[chunk_id] = destination;
+}
+
+std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
+    ChunkId chunk_id, DiskIndex source, std::optional<DiskIndex> avoided_disk) {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const std::vector<DiskIndex>& disks = catalog.GetWritableDisks();
+  const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
+  const uint64_t first_key = HashReplica(chunk_id, 0);
+  std::optional<DiskIndex> best_disk;
+  std::tuple<ColdExcess, bool> best_cost;
+  // The samples are followed by all disks, in case that few are allowed.
+  for (size_t count = 0; !disks.empty() && count < kDestinationsPerSource + disks.size(); ++count) {
+    const uint64_t index = count < kDestinationsPerSource
+                               ? HashReplica(source, (first_key + count) % kDestinationsPerSource)
+                               : HashReplica(source, 0) + count;
+    const DiskIndex disk = disks[index % disks.size()];
+    const std::tuple cost(occupancy.ComputeExcess(disk),
+                          disk == avoided_disk || catalog.GetDisk(disk).is_slow);
+    if (best_disk && cost >= best_cost) continue;
+    best_disk = disk;
+    best_cost = cost;
+    if (cost == decltype(best_cost)()) break;
+  }
+  if (best_disk) RecordCopy(chunk_id, *best_disk);
+  return best_disk;
+}
+
+void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const {
+  const auto is_keepable = [&](Replica replica) {
+    return replica.state == ReplicaState::kGood &&
+           context_.GetCatalog().GetDisk(replica.disk_index).IsInService();
+  };
+  if (std::ranges::count_if(replicas, is_keepable) < 2) return;
+  const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
+  // Among equals the newest stays, because it may be the result of a move.
+  std::ranges::reverse(replicas);
+  auto* best = std::ranges::min_element(replicas, {}, [&](Replica replica) {
+    return std::pair(!is_keepable(replica), occupancy.ComputeExcess(replica.disk_index));
+  });
+  std::rotate(replicas.begin(), best, best + 1);
+}
+
+bool StripeSpreadTracker::IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const {
+  const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+  return record != nullptr && (record->is_single_copy || kept_disks.empty()) &&
+         context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+}
+
+ColdOccupancy StripeSpreadTracker::GetColdOccupancy(ChunkId chunk_id) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  if (stripe == nullptr) return {catalog, 0, 0};
+  std::vector<DiskList> members;
+  for (const ChunkId member_id : stripe->chunk_ids) {
+    if (member_id == chunk_id) continue;
+    DiskList disks;
+    for (const Replica& replica : context_.GetChunks().GetReplicas(member_id)) {
+      // A bad replica is repaired in place.
+      if (catalog.GetDisk(replica.disk_index).IsMember()) {
+        disks.push_back(DiskIndex{replica.disk_index});
+      }
+    }
+    std::ranges::reverse(disks);
+    if (const auto copy = copy_destinations_.find(member_id);
+        copy != copy_destinations_.end() && IsColdCopy(member_id, disks)) {
+      members.push_back({copy->second});
+    }
+    if (!disks.empty()) members.push_back(std::move(disks));
+  }
+  // A member with several replicas counts with one, which leaves room for the others.
+  std::ranges::sort(members, {},
+                    [](const DiskList& disks) { return std::pair(disks.size(), disks.front()); });
+  ColdOccupancy occupancy(catalog, stripe->max_members_per_rack, stripe->max_members_per_zone);
+  ColdLayout layout(catalog, *stripe);
+  for (const DiskList& disks : members) {
+    if (!layout.AddMember(disks)) occupancy.AddDisk(disks.front());
+  }
+  for (size_t index = 0; index < layout.GetMemberCount(); ++index) {
+    occupancy.AddDisk(layout.GetDisk(index));
+  }
+  return occupancy;
 }
 
 const SpreadCapacity& StripeSpreadTracker::GetCapacity() const {
@@ -88,6 +186,7 @@ StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId 
 
 bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks,
                                       DiskIndex destination) const {
+  if (IsColdCopy(chunk_id, kept_disks)) return GetColdOccupancy(chunk_id).AllowsDisk(destination);
   const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   return stripe == nullptr || GetOccupancy(*stripe, chunk_id)

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/leader_context.h"
+#include "master/control/placement/cold_occupancy.h"
 #include "master/control/placement/stripe_spread.h"
 #include "master/control/repair/destination_advisor.h"
 
@@ -15,7 +16,7 @@ namespace rackfs {
 // Knows the spread of every committed stripe, and which destinations of a copy would weaken it.
 //
 // Thread ownership: belongs to the runtime of `context`, which must outlive it.
-class StripeSpreadTracker final : public DestinationAdvisor {
+class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAdvisor {
  public:
   explicit StripeSpreadTracker(LeaderContext& context) : context_(context) {}
 
@@ -29,6 +30,10 @@ class StripeSpreadTracker final : public DestinationAdvisor {
   DiskList FindConflicts(ChunkId chunk_id, const DiskList& kept_disks,
                          const DiskList& candidates) const override;
   void RecordCopy(ChunkId chunk_id, DiskIndex destination) override;
+
+  std::optional<DiskIndex> ReserveDestination(ChunkId chunk_id, DiskIndex source,
+                                              std::optional<DiskIndex> avoided_disk) override;
+  void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const override;
 
   // The reference is valid until the next change of the disk catalog.
   const SpreadCapacity& GetCapacity() const;
@@ -52,6 +57,11 @@ class StripeSpreadTracker final : public DestinationAdvisor {
   bool IsSpreadPending(size_t settled_count) const;
 
  private:
+  // The disks of the other members of the chunk's cold stripe, including the destinations of their
+  // copies. Empty if it has no such stripe.
+  ColdOccupancy GetColdOccupancy(ChunkId chunk_id) const;
+  // True if the next replica of the chunk is the one that counts for its cold stripe.
+  bool IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const;
   // Returns false if the term has ended.
   Task<bool> MeasureChangedStripes();
   void ScheduleShard(size_t shard_index);

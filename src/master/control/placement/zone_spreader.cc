@@ -49,7 +49,8 @@ bool ZoneSpreader::IsSpreadComplete() const {
 
 bool ZoneSpreader::NeedsMove(ChunkId chunk_id) const {
   const CopySpread spread = context_.GetCatalog().GetSpread(ListDisks(chunk_id));
-  return !kStandardRedundancy.HasEnoughRacks(spread.GetZoneCount()) &&
+  return !GetChunkCopies(context_.GetChunks(), chunk_id)
+              .policy.HasEnoughRacks(spread.GetZoneCount()) &&
          context_.GetCatalog().HasUnusedZone(spread);
 }
 

@@ -25,8 +25,11 @@ class Assessor {
       const bool is_trimmed =
           assessment.request && assessment.request->priority == RepairPriority::kTrim;
       assessment.redundancy = is_trimmed ? Redundancy::kSurplus : Redundancy::kFull;
+    } else if (IsRestoringCopies()) {
+      assessment.redundancy = Redundancy::kFull;
     } else if (tolerated_count >= 0) {
-      assessment.redundancy = tolerated_count == 0 ? Redundancy::kOneRack : Redundancy::kTwoRacks;
+      assessment.redundancy =
+          policy_.IsEndangered(healthy_spread) ? Redundancy::kOneRack : Redundancy::kTwoRacks;
     } else if (std::ranges::any_of(SelectGoodDisks(DiskCondition::kSuspect),
                                    [&](DiskIndex disk) { return disks_[disk].is_reconciling; })) {
       assessment.redundancy = Redundancy::kReconciling;
@@ -110,6 +113,12 @@ class Assessor {
     });
   }
 
+  // Any other chunk lists its lost replicas until they have been replaced.
+  bool IsRestoringCopies() const {
+    return replicas_.size() < policy_.GetCopyCount() && policy_.HasSafeMargin() &&
+           SelectReliableDisks(DiskCondition::kHealthy).size() == replicas_.size();
+  }
+
   bool IsLost() const {
     if (HasGoodReplica(DiskCondition::kOverdue)) return false;
     const DiskList damaged_disks = SelectDisks([](ReplicaState state, const DiskView& view) {
@@ -123,9 +132,8 @@ class Assessor {
   std::optional<RepairRequest> PlanNextStep() const {
     const DiskList kept_disks =
         SelectGoodDisks(DiskCondition::kOverdue, /*excludes_draining=*/true);
-    const CopySpread present_spread = GetSpread(SelectReliableDisks(DiskCondition::kSuspect));
-    if (!policy_.IsSatisfied(present_spread) &&
-        RedundancyPolicy::CountToleratedFailures(present_spread) <= 0) {
+    if (IsRestoringCopies()) return PlanCopy(RepairPriority::kRebalance, kept_disks);
+    if (policy_.IsEndangered(GetSpread(SelectReliableDisks(DiskCondition::kSuspect)))) {
       return PlanCopy(RepairPriority::kLastReplica, kept_disks);
     }
     if (!HasAllCopies(SelectReliableDisks(DiskCondition::kOverdue))) {
@@ -261,9 +269,9 @@ class Assessor {
 
 }  // namespace
 
-ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id) {
+ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id, int cold_margin) {
   return {chunks.GetReplicas(chunk_id),
-          RedundancyPolicy(chunks.FindChunk(chunk_id)->GetCopyCount())};
+          RedundancyPolicy(chunks.FindChunk(chunk_id)->GetCopyCount(), cold_margin)};
 }
 
 bool IsFullyReplicated(const ChunkCopies& copies, std::span<const DiskView> disks) {

@@ -123,13 +123,14 @@ struct ChunkCopies {
   RedundancyPolicy policy = kStandardRedundancy;
 };
 
-// The chunk must exist.
-ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id);
+// The chunk must exist. A trim prefers to keep the replicas that are listed first.
+ChunkCopies GetChunkCopies(const ChunkTable& chunks, ChunkId chunk_id, int cold_margin = 0);
 
 struct ChunkAssessment {
   // Counts the racks with a good replica on a healthy disk. kLost also requires that no replica on
   // a suspect disk and no merge of damaged replicas can restore the chunk. kReconciling is like
-  // kNoLiveRack, but a reconciling disk lists a good replica.
+  // kNoLiveRack, but a reconciling disk lists a good replica. With a safe margin, a chunk with one
+  // rack is kTwoRacks, or kFull if it only waits for the copies of RestoreCopies.
   Redundancy redundancy = Redundancy::kFull;
   std::optional<RepairRequest> request;
 };
@@ -144,8 +145,8 @@ ChunkAssessment AssessChunk(const ChunkCopies& copies, std::span<const DiskView>
                             std::optional<ReplicaMove> move = std::nullopt,
                             const DiskList& unlisted_disks = {});
 
-// Returns a trim that removes nothing, and so only verifies three replicas in three racks, or
-// nullopt if there are none.
+// Returns a trim that removes nothing, and so only verifies the required replicas, or nullopt if
+// the chunk lacks some.
 std::optional<RepairRequest> PlanVerification(const ChunkCopies& copies,
                                               std::span<const DiskView> disks,
                                               const RepairHistory& history = {});

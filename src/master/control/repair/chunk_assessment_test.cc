@@ -47,6 +47,24 @@ TEST_F(ChunkAssessmentTest, ChunkWithOneCopyIsCopiedOnlyByADrain) {
   EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kLost);
 }
 
+TEST_F(ChunkAssessmentTest, MarginOfColdStripeDecidesTheUrgency) {
+  disks_[3].is_draining = disks_[3].is_evacuated = true;
+  policy_ = RedundancyPolicy(1, kMinSafeMargin);
+  EXPECT_EQ(Assess({{3}}).request->priority, RepairPriority::kRepair);
+  policy_ = RedundancyPolicy(1, kMinSafeMargin - 1);
+  EXPECT_EQ(Assess({{3}}).request->priority, RepairPriority::kLastReplica);
+}
+
+TEST_F(ChunkAssessmentTest, RestoredCopiesAreNoRepairWhileTheMarginIsSafe) {
+  policy_ = RedundancyPolicy(kReplicaCount, kMinSafeMargin);
+  EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kFull);
+  EXPECT_EQ(Assess({{0}}).request->priority, RepairPriority::kRebalance);
+  EXPECT_EQ(Assess({{0}, {1, kDamaged}}).request->priority, RepairPriority::kRepair);
+  policy_ = kStandardRedundancy;
+  EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kOneRack);
+  EXPECT_EQ(Assess({{0}}).request->priority, RepairPriority::kLastReplica);
+}
+
 TEST_F(ChunkAssessmentTest, DeadReplicaIsReplacedFromEitherSurvivor) {
   SetCondition(1, DiskCondition::kDead);
   EXPECT_EQ(Assess().request, (RepairRequest{.sources = {0, 2}, .kept_disks = {0, 2}}));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "metadata/cluster/chunk_table.h"
 
 namespace rackfs {
@@ -16,6 +18,20 @@ class DestinationAdvisor {
 
   // Reports a copy that is about to start, which can change the conflicts of other chunks.
   virtual void RecordCopy(ChunkId chunk_id, DiskIndex destination) = 0;
+};
+
+// Chooses the disk of a chunk with the copy count one, which its cold stripe restricts.
+class SingleCopyAdvisor {
+ public:
+  virtual ~SingleCopyAdvisor() = default;
+
+  // Returns a writable disk other than `avoided_disk` for a copy from `source`, which counts for
+  // the other members of the stripe from now on.
+  virtual std::optional<DiskIndex> ReserveDestination(ChunkId chunk_id, DiskIndex source,
+                                                      std::optional<DiskIndex> avoided_disk) = 0;
+
+  // Moves the replica that gives the stripe its best spread to the front.
+  virtual void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const = 0;
 };
 
 }  // namespace rackfs

@@ -45,9 +45,10 @@ bool HasReplicaOnDeadServer(const ReplicaList& replicas, const ServerTable& serv
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
-                                     Callbacks callbacks)
+                                     SingleCopyAdvisor& advisor, Callbacks callbacks)
     : context_(context),
       queue_(queue),
+      advisor_(advisor),
       callbacks_(std::move(callbacks)),
       change_(context.runtime),
       scanner_(context, std::bind_front(&RedundancyTracker::RefreshChunk, this)),
@@ -65,7 +66,7 @@ void RedundancyTracker::Start() {
 }
 
 Task<> RedundancyTracker::AssessContinuously() {
-  if (context_.IsActive()) co_await LoadSurplusChunks();
+  if (context_.IsActive()) co_await LoadIrregularChunks();
   for (size_t step_count = 0; context_.IsActive();) {
     AssessChunks();
     if (!changed_chunk_ids_.empty() || scanner_.HasWork()) {
@@ -166,8 +167,10 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   const uint64_t unassessed_count = scanner_.CountUnassessedChunks();
   counts.set_lost(counters_.GetCount(Redundancy::kLost) - outages.restorable_count);
   // The chunks that are still to be assessed may include other members of the same stripes.
-  counts.set_recoverable(unassessed_count == 0 ? outages.recoverable_count : 0);
-  counts.set_unavailable(absent_count - (unassessed_count == 0 ? outages.readable_count : 0));
+  counts.set_recoverable(unassessed_count == 0 ? outages.recoverable_count - outages.safe_count
+                                               : 0);
+  counts.set_unavailable(absent_count -
+                         (unassessed_count == 0 ? outages.readable_count : outages.safe_count));
   counts.set_lost_for_backup(std::ranges::count_if(
       unreferenced_lost_chunk_ids_,
       [&](ChunkId chunk_id) { return context_.GetState().GetBackupHolds().IsHeld(chunk_id); }));
@@ -186,7 +189,7 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
 }
 
-Task<> RedundancyTracker::LoadSurplusChunks() {
+Task<> RedundancyTracker::LoadIrregularChunks() {
   size_t loaded_count = 0;
   for (size_t page = 0; page < context_.GetChunks().GetExtraReplicas().GetPageCount(); ++page) {
     for (const auto& [slot, replicas] : context_.GetChunks().GetExtraReplicas().GetPage(page)) {
@@ -195,6 +198,15 @@ Task<> RedundancyTracker::LoadSurplusChunks() {
     }
     if (loaded_count < kStepsPerSlice * kChunksPerStep) continue;
     loaded_count = 0;
+    if (!co_await context_.EndSlice()) co_return;
+  }
+  for (ChunkSlot next_slot = 0;;) {
+    const absl::btree_set<ChunkSlot>& slots = context_.GetChunks().GetIrregularSlots();
+    const auto slot = slots.lower_bound(next_slot);
+    if (slot == slots.end()) break;
+    next_slot = *slot + 1;
+    changed_chunk_ids_.push_back(context_.GetChunks().GetChunkId(*slot));
+    if (++loaded_count % (kStepsPerSlice * kChunksPerStep) != 0) continue;
     if (!co_await context_.EndSlice()) break;
   }
 }
@@ -242,6 +254,12 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
     assessment.request->preferred_destination.reset();
   }
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
+  if (std::optional<RepairRequest>& request = assessment.request;
+      record->is_single_copy && request && request->priority != RepairPriority::kTrim &&
+      !request->preferred_destination && !is_waiting && !busy_chunk_ids_.contains(chunk_id)) {
+    request->preferred_destination = advisor_.ReserveDestination(chunk_id, request->sources.front(),
+                                                                 request->avoided_destination);
+  }
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
 }
 
@@ -262,15 +280,19 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
     // Without a parity or vacant member, the stripe is degraded, but no file is unreadable.
     return is_referenced ? redundancy : Redundancy::kTwoRacks;
   }
-  if (is_referenced || !is_lost) return redundancy;
+  if (is_referenced || (!is_lost && !record.is_single_copy)) return redundancy;
   // Such a chunk is only held for an older state of the masters, and no file has lost data.
-  if (context_.GetChunks().GetOwner(chunk_id) != kStripeOwner)
+  if (is_lost && context_.GetChunks().GetOwner(chunk_id) != kStripeOwner)
     unreferenced_lost_chunk_ids_.insert(chunk_id);
   return Redundancy::kFull;
 }
 
 ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
-  const ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id,
+                                      stripe == nullptr ? 0 : stripe_outages_.GetMargin(*stripe));
+  if (copies.policy.GetCopyCount() == 1) advisor_.SortReplicas(chunk_id, copies.replicas);
   const RepairHistory history = backoffs_.GetHistory(chunk_id);
   const auto move = moves_.find(chunk_id);
   ChunkAssessment assessment =

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/leader_context.h"
+#include "master/control/repair/destination_advisor.h"
 #include "master/control/repair/disk_scanner.h"
 #include "master/control/repair/redundancy_counters.h"
 #include "master/control/repair/repair_backoffs.h"
@@ -26,11 +27,12 @@ class RedundancyTracker {
     // Called for each chunk of RecordChunkChange(), outside the application of a command.
     std::function<void(ChunkId)> on_chunk_changed;
     std::function<void()> on_chunk_queued;
-    // Three replicas of the chunk in three racks have been read, and are intact.
+    // The required replicas of the chunk have been read, and are intact.
     std::function<void(ChunkId)> on_chunk_verified;
   };
 
-  RedundancyTracker(LeaderContext& context, RepairQueue& queue, Callbacks callbacks);
+  RedundancyTracker(LeaderContext& context, RepairQueue& queue, SingleCopyAdvisor& advisor,
+                    Callbacks callbacks);
 
   // Requires that the disk catalog covers every disk with replicas.
   void Start();
@@ -56,14 +58,14 @@ class RedundancyTracker {
   void RequestMove(ChunkId chunk_id, ReplicaMove move);
   const absl::btree_map<ChunkId, ReplicaMove>& GetMoves() const { return moves_; }
 
-  // Verifies three replicas, at the priority of a trim, once the chunk needs nothing else. The
-  // request is forgotten if there are no such replicas.
+  // Verifies the required replicas, at the priority of a trim, once the chunk needs nothing else.
+  // The request is forgotten if there are no such replicas.
   void RequestVerification(ChunkId chunk_id);
 
   // Returns the priority that the chunk would have in the queue, or nullopt if it needs no task.
   std::optional<RepairPriority> FindPriority(ChunkId chunk_id) const;
 
-  // True if `chunk_id` has three good replicas in service and no others.
+  // True if `chunk_id` has the required good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
 
   // The chunks whose latest assessment is kLost, including those that no file uses.
@@ -81,7 +83,8 @@ class RedundancyTracker {
 
  private:
   Task<> AssessContinuously();
-  Task<> LoadSurplusChunks();
+  // Schedules the chunks whose replica count differs from their copy count.
+  Task<> LoadIrregularChunks();
   void AssessChunks();
   void RefreshChunk(ChunkId chunk_id);
   // Updates the lost chunks and stripe outages, and returns the value under which the chunk counts.
@@ -93,6 +96,7 @@ class RedundancyTracker {
 
   LeaderContext& context_;
   RepairQueue& queue_;
+  SingleCopyAdvisor& advisor_;
   const Callbacks callbacks_;
   ConditionVariable change_;
 

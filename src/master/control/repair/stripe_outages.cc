@@ -51,6 +51,7 @@ void StripeOutages::CountOutage(const Outage& outage, int sign) {
   const int64_t referenced_count = int64_t{sign} * outage.referenced_count;
   if (outage.GetMargin() >= 0) counts_.recoverable_count += referenced_count;
   if (outage.GetMargin() > 0) counts_.readable_count += referenced_count;
+  if (outage.GetMargin() >= kMinSafeMargin) counts_.safe_count += referenced_count;
   if (outage.lost_count <= outage.parity_count) {
     counts_.restorable_count += int64_t{sign} * outage.referenced_lost_count;
   }

@@ -40,6 +40,8 @@ class StripeOutages {
     int64_t recoverable_count = 0;
     // They also include the extra member that a degraded read needs.
     int64_t readable_count = 0;
+    // Of those, the members of stripes with a safe margin.
+    int64_t safe_count = 0;
     // The member is kLost, but can be rebuilt at the latest when all servers have returned.
     int64_t restorable_count = 0;
   };
@@ -62,6 +64,9 @@ class StripeOutages {
   ChunkIdList ListAbsentMembers(StripeId stripe_id) const { return GetOutage(stripe_id).chunk_ids; }
   size_t CountAbsentMembers(StripeId stripe_id) const {
     return GetOutage(stripe_id).chunk_ids.size();
+  }
+  int GetMargin(const Stripe& stripe) const {
+    return stripe.parity_count - static_cast<int>(CountAbsentMembers(stripe.stripe_id));
   }
   // True if more members are absent than the stripe has parity, apart from those on reconciling
   // disks. It then protects none of them.
