@@ -58,12 +58,15 @@ absl::Status ReportChecker::CheckStatus(const proto::ClusterStatus& status,
       const ChunkId chunk_id = chunks.GetChunkId(slot);
       if (chunks.FindChunk(chunk_id)->length == 0) continue;
       size_t rack_count = CountUsableRacks(state, chunk_id);
-      if (chunks.FindChunk(chunk_id)->is_single_copy) {
-        if (rack_count > 0 ||
-            !state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD))
-          continue;
-        // Its stripe may still decode it, but the cluster is degraded.
-        rack_count = kReplicaCount - 1;
+      if (state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD)) {
+        // It needs the replicas that it lists, which are fewer than three during a restoration.
+        const size_t listed_count = std::min<size_t>(chunks.GetReplicas(chunk_id).size(),
+                                                     chunks.FindChunk(chunk_id)->GetCopyCount());
+        // Its stripe may still decode it, but without one of those the cluster is degraded.
+        rack_count = rack_count >= listed_count ? kReplicaCount : kReplicaCount - 1;
+      } else if (chunks.FindChunk(chunk_id)->is_single_copy) {
+        // It is a held member of a removed stripe.
+        continue;
       }
       if (rack_count < kReplicaCount) RACKFS_COVERAGE_PROBE("report.degraded_chunk");
       // No file is unreadable without a parity or vacant member, but the cluster is degraded.

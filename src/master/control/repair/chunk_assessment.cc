@@ -47,10 +47,11 @@ class Assessor {
       auto* candidate = std::ranges::find(candidates, disk);
       if (candidate != candidates.end()) std::rotate(candidate, candidate + 1, candidates.end());
     };
-    if (move_) move_to_end(move_->source);
     for (const Replica& replica : replicas_) {
       if (disks_[replica.disk_index].is_flapping) move_to_end(replica.disk_index);
     }
+    // Last, because a move that keeps its source is repeated.
+    if (move_) move_to_end(move_->source);
     RepairRequest request = {.priority = RepairPriority::kTrim,
                              .sources = SelectIndependentDisks(candidates),
                              .needs_all_sources = true,

@@ -146,6 +146,12 @@ TEST_F(ChunkAssessmentTest, DrainAddsBeforeItRemoves) {
   EXPECT_THAT(Assess({{0}, {1}, {2}, {5}}).request.value().trimmed_disks, ElementsAre(0));
 }
 
+TEST_F(ChunkAssessmentTest, MoveToAFlappingServerEnds) {
+  move_ = {.source = 1, .destination = 4};
+  disks_[4].is_flapping = true;
+  EXPECT_THAT(Assess({{0}, {1}, {2}, {4}}).request.value().trimmed_disks, ElementsAre(1));
+}
+
 TEST_F(ChunkAssessmentTest, MoveTrimsItsSource) {
   move_ = {.source = 1, .destination = 4};
   EXPECT_EQ(Assess().request.value().preferred_destination, 4);
