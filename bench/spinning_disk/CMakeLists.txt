@@ -1,3 +1,4 @@
 pkg_check_modules(spinning_disk_fuse REQUIRED IMPORTED_TARGET fuse3)
 add_executable(spinning_disk_server spinning_disk_server.cc)
-target_link_libraries(spinning_disk_server PRIVATE PkgConfig::spinning_disk_fuse)
+target_link_libraries(spinning_disk_server PRIVATE PkgConfig::spinning_disk_fuse PkgConfig::isal
+  rackfs_abseil)

@@ -17,8 +17,11 @@ CORE_TABLE = 1000
 
 # With one hardware address on all interfaces, no link needs ARP.
 LINK_OPTIONS = "address 02:00:00:00:00:01 arp off"
-# The kernel queues and drops this many bytes of one connection as a unit.
-MAX_PACKET_BYTES = 16384
+# The kernel forwards, queues and drops the bytes of one connection in unsegmented packets. On fast
+# links they have the size of a network card's offloads; shorter ones would exhaust the CPU.
+MIN_PACKET_BYTES = 16384
+MAX_PACKET_BYTES = 65536
+PACKET_SECONDS = 100e-6
 QUEUE_SECONDS = 0.02
 AF11_TYPE_OF_SERVICE = 0x28
 
@@ -42,6 +45,8 @@ class ShapedNetwork:
 
     def __init__(self, topology: Topology, parent_directory: Path) -> None:
         self.topology = topology
+        self.packet_bytes = min(MAX_PACKET_BYTES, max(
+            MIN_PACKET_BYTES, int(topology.host_bandwidth * PACKET_SECONDS)))
         self.name = f"rackfs-{uuid.uuid4().hex[:8]}"
         self.directory = parent_directory / self.name
         self.cleaner = subprocess.Popen(
@@ -73,7 +78,7 @@ class ShapedNetwork:
         for name, address in addresses.items():
             self.run_script(name, "ip", [
                 "link set lo up", f"address add {address} dev eth0",
-                f"link set eth0 {LINK_OPTIONS} gso_max_size {MAX_PACKET_BYTES} up",
+                f"link set eth0 {LINK_OPTIONS} gso_max_size {self.packet_bytes} up",
                 "route add 10.0.0.0/8 dev eth0 congctl cubic"])
         for host in hosts:
             self.set_host_bandwidth(host.get_name(), self.topology.host_bandwidth)
@@ -103,7 +108,7 @@ class ShapedNetwork:
 
     def format_shaper(self, device: str, bandwidth: int) -> list[str]:
         """Returns the `tc` commands that limit what `device` sends to `bandwidth` bytes/s."""
-        burst_bytes = max(2 * MAX_PACKET_BYTES, bandwidth // 500)
+        burst_bytes = max(2 * self.packet_bytes, bandwidth // 500)
         queue_bytes = int(bandwidth * QUEUE_SECONDS) + burst_bytes
         if not self.topology.has_repair_queue:
             return [f"qdisc replace dev {device} root tbf rate {bandwidth}bps "
@@ -112,7 +117,7 @@ class ShapedNetwork:
         for parent, number, share in [("1:", 1, 1), ("1:1", 2, 0.5), ("1:1", 3, 0.5)]:
             lines.append(f"class add dev {device} parent {parent} classid 1:{number} htb "
                          f"rate {share * bandwidth:.0f}bps ceil {bandwidth}bps burst {burst_bytes} "
-                         f"cburst {burst_bytes} quantum {MAX_PACKET_BYTES}")
+                         f"cburst {burst_bytes} quantum {self.packet_bytes}")
         return [*lines,
                 *(f"qdisc add dev {device} parent 1:{number} bfifo limit {queue_bytes}"
                   for number in (2, 3)),
