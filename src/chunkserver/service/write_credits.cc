@@ -20,6 +20,10 @@ constexpr uint64_t kMinChargedBytes = 256 * kKiB;
 
 constexpr Duration kMinLifetime = 1s;
 
+// With less work than this, streams collide on some of several disks while others are idle, and
+// further chains even that out. See journal/dense-servers.md.
+constexpr Duration kMinCongestedTime = 750ms;
+
 uint64_t GetChargedBytes(const WriteCredits::Credit& credit) {
   return std::max(credit.burst.length + credit.frame_bytes, kMinChargedBytes);
 }
@@ -123,7 +127,9 @@ bool WriteCredits::IsCongested(ChunkId chunk_id) const {
       if (credit->burst.chunk_id != chunk_id) byte_count += GetChargedBytes(*credit);
     }
   }
-  return byte_count >= capacity_bytes_ / 2;
+  if (byte_count < capacity_bytes_ / 2) return false;
+  return !options_.has_several_disks || byte_count >= capacity_bytes_ * 3 / 2 ||
+         GetTransferTime(byte_count) >= kMinCongestedTime;
 }
 
 Duration WriteCredits::GetTransferTime(uint64_t byte_count) const {

@@ -82,7 +82,8 @@ class WriteCredits {
   // Keeps a frame charged until the result is destroyed. Returns null if it has no credit.
   std::shared_ptr<void> ChargeFrame(ChunkId chunk_id, uint64_t offset, uint64_t length);
 
-  // Returns true if chunks other than `chunk_id` hold or request half of the space.
+  // Returns true if chunks other than `chunk_id` hold or request half of the space, or up to
+  // three times that on a fast server with several disks.
   bool IsCongested(ChunkId chunk_id) const;
 
  private:

@@ -124,5 +124,19 @@ TEST_F(WriteCreditsTest, OneOfSeveralDisksLeavesSpaceToTheOthers) {
   EXPECT_EQ(CountGranted(RequestCredits(10, /*team_id=*/1, /*disk_id=*/2)), 2);
 }
 
+TEST_F(WriteCreditsTest, FastServerWithSeveralDisksReportsCongestionLater) {
+  const auto count_requests_until_congested = [&](uint64_t bandwidth, bool has_several_disks) {
+    SetOptions({.bandwidth = bandwidth,
+                .memory_bytes = 16 * kWriteBurstBytes,
+                .has_several_disks = has_several_disks});
+    size_t request_count = 0;
+    for (; !credits_->IsCongested(/*chunk_id=*/0); ++request_count) RequestCredits(1);
+    return request_count;
+  };
+  EXPECT_EQ(count_requests_until_congested(1024 * kMiB, /*has_several_disks=*/false), 8);
+  EXPECT_EQ(count_requests_until_congested(128 * kMiB, /*has_several_disks=*/true), 12);
+  EXPECT_EQ(count_requests_until_congested(1024 * kMiB, /*has_several_disks=*/true), 24);
+}
+
 }  // namespace
 }  // namespace rackfs
