@@ -42,6 +42,15 @@ when that matters. A move costs one transfer in the 29 of a stripe, so a chunk j
 
 A draft also regrouped narrow stripes without vacancies. It could loop: without that stripe the team is below the threshold, so its chunks form the same stripe again.
 
+Simulated with 60 files of four chunks on ten racks of three servers, counting the replica files after the conversions had ended. One run each:
+
+| After | Space |
+|---|---|
+| The conversion | 1.50 |
+| Purging and rewriting every file in random order | 1.56 |
+| The same, with each successor written 40 s before the purge | 1.60 |
+| Purging a random half | 1.50 |
+
 ## Space during a conversion
 
 Copies stay until the next backup, so an unlimited encoder would fill a nearly full cluster with parity, which is when its owner wants the cold class. The parity of unreduced stripes is therefore limited to an eighth of the writable space.
@@ -61,3 +70,8 @@ Simulated on ten racks of three servers, with bandwidths and chunks scaled down,
 | A request starts with 5% instead of 30% | 68 | 53 |
 
 A lone job ran 1.28 times as long as its bytes at its rate, and keeps its reservation that long.
+
+## What the random simulation found
+
+One of the first 24 seeds never finished a conversion. I suspected the new moves, but none had been requested: a move to a flapping server trimmed its destination instead of its source, and was repeated
+without end. That bug was older than the cold class. It had stayed hidden because no check waited for a move to end.
