@@ -25,9 +25,9 @@ SCENARIOS: dict[str, dict[str, Any]] = {
                "observe_encoding": True, "set": ["chunk.size=16MiB", "parity.interval=19s"]},
     # The chunks are small, so that each server rebuilds many. The files get no standard parity
     # first, so that the cluster is idle apart from the conversion.
-    "cold": {"cold": True, "racks": 10, "file_mib": 768, "step_seconds": 20,
+    "cold": {"cold": True, "racks": 10, "step_seconds": 20,
              "fault_free": [900, 1500], "degraded": [450],
-             "set": ["chunk.size=16MiB", "parity.enable=false", "gc.deletion_delay=1s"]},
+             "set": ["chunk.size=32MiB", "parity.enable=false", "gc.deletion_delay=1s"]},
     "overload": {"file_mib": 768, "step_seconds": 20,
                  "degraded": [round(factor * REFERENCE_CAPACITY) for factor in (1.25, 2, 5)]},
 }

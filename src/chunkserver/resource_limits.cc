@@ -77,6 +77,7 @@ ResourceLimits ComputeResourceLimits(const ChunkserverOptions& options) {
   return {.request_bytes = 6 * unit_bytes,
           .write_stream_bytes = 10 * unit_bytes,
           .stripe_bytes = unit_bytes,
+          .degraded_read_bytes = 2 * unit_bytes,
           .incoming_connection_count = connection_count,
           .outgoing_connection_count = std::min(connection_count / 2, kMaxOutgoingConnectionCount),
           .min_offloaded_checksum_bytes = ComputeMinOffloadedBytes(options),

@@ -15,6 +15,8 @@ struct ResourceLimits {
   uint64_t write_stream_bytes = 0;
   // For the members that are being encoded or decoded.
   uint64_t stripe_bytes = 0;
+  // Likewise for clients. By default, two reads can each fetch 1 MiB from 13 members.
+  uint64_t degraded_read_bytes = 0;
   size_t incoming_connection_count = 0;
   size_t outgoing_connection_count = 0;
   // The checksums of at least this many bytes are computed on another thread.

@@ -63,7 +63,7 @@ struct ServerContext {
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};
   Semaphore stripe_buffers{runtime, limits.stripe_bytes};
   // Separate, because background transfers hold their buffers while they are paced.
-  Semaphore degraded_read_buffers{runtime, limits.stripe_bytes};
+  Semaphore degraded_read_buffers{runtime, limits.degraded_read_bytes};
   // One element for each repair job that is fetching.
   std::multiset<DiskId> repair_destination_ids;
   ClientTrafficLimiter client_traffic_limiter;

@@ -36,6 +36,8 @@ SimulatedClusterOptions MakeClusterOptions(const Options& options) {
       cluster.master.parity_interval * options.chunk_mib / (cluster.master.chunk_bytes / kMiB);
   cluster.master.chunk_bytes = options.chunk_mib * kMiB;
   cluster.master.control.dead_timeout = kDeadTimeout;
+  // Repair would otherwise copy from the trimmed replicas.
+  cluster.master.control.deletion_delay = 1s;
   cluster.master.control.scrub_min_rate = options.is_cold ? 0 : 21'000'000;
   cluster.bandwidth.host_bandwidth = 125'000'000;
   cluster.bandwidth.rack_bandwidth = 10 * cluster.bandwidth.host_bandwidth;
@@ -101,25 +103,28 @@ class ParityBenchmark {
       if (!node.is_master) observer_.AddLinks(node.host->GetInterface());
     }
     observer_.SampleContinuously(world_.GetEvents());
+    uint64_t lost_bytes = 0;
     for (size_t index = 0; index < options_.lost_rack_count; ++index) {
-      for (ServerNode* node : cluster_.GetNodesInRack(SimulatedCluster::GetRackName(9 - index)))
+      for (ServerNode* node : cluster_.GetNodesInRack(SimulatedCluster::GetRackName(9 - index))) {
+        lost_bytes += options_.chunk_mib * kMiB *
+                      std::ranges::count_if(
+                          node->disks.front()->ListFiles(),
+                          [](const std::string& path) { return path.ends_with(".sealed"); });
         node->host->CutPower();
+      }
     }
     OfferLoad(kDeadTimeout);
     DescribeDiskTraffic();
     const TimePoint start_time = world_.GetTime();
-    const uint64_t initial_bytes = written_bytes_;
     for (int second = 1; FetchStatus().chunks().under_replicated() > 0; ++second) {
       RACKFS_CHECK(second < options_.seconds);
       OfferLoad(1s);
       if (second * 1s % kReportInterval > 0s) continue;
       absl::PrintF("%s %s\n", DescribeDiskTraffic(), FetchStatus().chunks().ShortDebugString());
     }
-    DescribeDiskTraffic();
     const double seconds = ToSeconds(world_.GetTime() - start_time);
-    absl::PrintF("repair_seconds=%.0f written_mb_per_second=%.1f peak_link_share=%.3f\n", seconds,
-                 static_cast<double>(written_bytes_ - initial_bytes) / seconds / 1e6,
-                 observer_.GetPeakUtilization());
+    absl::PrintF("repair_seconds=%.0f rebuilt_mb_per_second=%.1f peak_link_share=%.3f\n", seconds,
+                 static_cast<double>(lost_bytes) / seconds / 1e6, observer_.GetPeakUtilization());
     PrintLatencies();
   }
 

@@ -72,8 +72,8 @@ class DegradedRead {
       // Decoding would multiply the load that has caused a refusal.
       if (data.ok() || GetReason(data.status()) == ErrorReason::kOverloaded) co_return data;
       replica_error = data.status();
-      // The replicas may have the next block.
-      slice_length = block_length;
+      // Damaged replicas may have the next block, but a silent one would delay each.
+      if (absl::IsDataLoss(replica_error)) slice_length = block_length;
     }
     absl::StatusOr<Buffer> data =
         co_await reader_.DecodeRange(grant_.chunk_id(), offset, slice_length);
@@ -93,8 +93,8 @@ class DegradedRead {
   uint64_t ChooseSliceBytes() const {
     const uint64_t total_bytes =
         std::min(server_.options.bandwidth.host_bandwidth / kSlicesPerSecond,
-                 server_.limits.stripe_bytes / 2);
-    return std::clamp(std::bit_floor(total_bytes / stripe_.members_size()), kBlockBytes,
+                 server_.limits.degraded_read_bytes / 2);
+    return std::clamp(std::bit_floor(total_bytes / reader_.CountDecodingBuffers()), kBlockBytes,
                       kMaxSliceBytes);
   }
 

@@ -56,7 +56,7 @@ uint64_t StripeReader::ChooseSliceBytes() const {
 Task<absl::StatusOr<StripeReader::Slice>> StripeReader::ReadSlice(uint64_t offset,
                                                                   uint64_t length) {
   Slice slice;
-  CO_ASSIGN_OR_RETURN(slice.buffer_permit, co_await AcquireBuffers(length));
+  CO_ASSIGN_OR_RETURN(slice.buffer_permit, co_await AcquireBuffers(length * members_.size()));
   std::vector<size_t> input_indexes;
   std::vector<size_t> output_indexes;
   for (size_t index = 0; index < members_.size(); ++index) {
@@ -83,7 +83,8 @@ Task<absl::StatusOr<StripeReader::Slice>> StripeReader::ReadSlice(uint64_t offse
 
 Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_t offset,
                                                        uint64_t length) {
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit buffer_permit, co_await AcquireBuffers(length));
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit buffer_permit,
+                      co_await AcquireBuffers(length * CountDecodingBuffers()));
   MemberBuffers buffers(members_.size());
   std::vector<size_t> output_indexes;
   std::vector<size_t> candidates;
@@ -127,9 +128,9 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
   co_return outputs.front();
 }
 
-Task<absl::StatusOr<Semaphore::Permit>> StripeReader::AcquireBuffers(uint64_t length) {
+Task<absl::StatusOr<Semaphore::Permit>> StripeReader::AcquireBuffers(uint64_t byte_count) {
   Semaphore& buffers = client_fetcher_ ? server_.degraded_read_buffers : server_.stripe_buffers;
-  Semaphore::Permit permit = co_await buffers.Acquire(length * members_.size(), deadline_);
+  Semaphore::Permit permit = co_await buffers.Acquire(byte_count, deadline_);
   if (!permit) co_return absl::DeadlineExceededError("deadline passed before the stripe was read");
   co_return permit;
 }

@@ -49,6 +49,9 @@ class StripeReader {
   void SetRate(uint64_t bytes_per_second);
   // Returns the length of a range that keeps the pacing smooth.
   uint64_t ChooseSliceBytes() const;
+  // The ranges that DecodeRange() holds at a time: the inputs, the output, and an extra member with
+  // its computed value.
+  size_t CountDecodingBuffers() const { return code_.GetDataCount() + 3; }
   // See RateLimiter::WaitUntilIdle().
   Task<> WaitUntilIdle() { return limiter_.WaitUntilIdle(deadline_); }
 
@@ -68,7 +71,7 @@ class StripeReader {
     bool is_failing = false;
   };
 
-  Task<absl::StatusOr<Semaphore::Permit>> AcquireBuffers(uint64_t length);
+  Task<absl::StatusOr<Semaphore::Permit>> AcquireBuffers(uint64_t byte_count);
   // Stores the members that can be read in `buffers`, which must outlive the call. Returns the
   // error of another one, preferring a transient error.
   Task<absl::Status> FetchMembers(std::vector<size_t> indexes, uint64_t offset, uint64_t length,

@@ -179,6 +179,11 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
   const TimePoint start_time = context_.runtime.GetTime();
   CO_ASSIGN_OR_RETURN(const HedgedReadResult result,
                       co_await ReadWithHedges(context_, read, order, is_cancelled_));
+  // The masters may have noticed the fault since, which saves each decoder its wait for the
+  // replica.
+  if (std::cmp_greater_equal(result.replica_index + extent->decoder_count(),
+                             extent->replicas_size()))
+    extents_->InvalidateExtent(extent);
   RecordPath(context_, extent->replicas(result.replica_index), result.range,
              context_.runtime.GetTime() - start_time);
   if (const auto preference = FindPreference(chunk_id);

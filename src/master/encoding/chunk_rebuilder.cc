@@ -19,7 +19,7 @@ constexpr Duration kMinPassInterval = 20ms;
 constexpr size_t kStripesPerSlice = 64;
 constexpr size_t kPlansPerSlice = 16;
 constexpr size_t kMaxCandidateCount = 1024;
-// A pass ends after this many consecutive candidates for which too little is free.
+// A pass ends after this many candidates for which too little is free.
 constexpr size_t kMaxBlockedCount = 256;
 constexpr size_t kDestinationSampleCount = 64;
 // The rate of a task is fixed, so a slow one would outlast the others and prolong the repair.
@@ -45,7 +45,6 @@ Task<> ChunkRebuilder::RebuildContinuously() {
     });
     std::vector<Candidate> candidates;
     if (GetRebuildFraction() > 0) candidates = co_await ListCandidates();
-    is_waiting_ = !candidates.empty();
     if (!co_await StartTasks(std::move(candidates)))
       co_await task_end_.Wait(context_.GetTime() + kScanInterval);
   }
@@ -120,15 +119,28 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
 }
 
 Task<bool> ChunkRebuilder::StartTasks(std::vector<Candidate> candidates) {
+  if (co_await StartUnblockedTasks(candidates)) co_return true;
+  term_.GetDispatcher().SetRebuildWaiting(!candidates.empty());
+  if (candidates.empty()) co_return false;
+  const Candidate first_candidate = candidates.front();
+  // In a small cluster a stripe has room in only one rack, and the emptiest would get most members.
+  // A later move costs a k-th of a rebuild.
+  for (Candidate& candidate : candidates) candidate.may_crowd_rack = true;
+  if (co_await StartUnblockedTasks(candidates)) co_return true;
+  co_return co_await WaitForRate(first_candidate);
+}
+
+Task<bool> ChunkRebuilder::StartUnblockedTasks(std::vector<Candidate>& candidates) {
   bool has_started = false;
-  std::optional<Candidate> first_blocked;
-  for (size_t index = 0, blocked_count = 0;
-       index < candidates.size() && blocked_count < kMaxBlockedCount && context_.IsActive();
-       ++index) {
-    const Candidate& candidate = candidates[index];
+  std::vector<Candidate> blocked_candidates;
+  size_t plan_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (!context_.IsActive() || blocked_candidates.size() == kMaxBlockedCount) break;
     // The others must not take the rates for which an urgent member waits.
-    if (first_blocked && first_blocked->is_urgent && first_blocked->margin < candidate.margin)
+    if (!blocked_candidates.empty() && blocked_candidates.front().is_urgent &&
+        blocked_candidates.front().margin < candidate.margin) {
       break;
+    }
     if (std::optional<RepairTask> task = PlanTask(candidate)) {
       const uint64_t rate = GetAvailableRate(task->resources);
       if (static_cast<double>(rate) >
@@ -136,27 +148,28 @@ Task<bool> ChunkRebuilder::StartTasks(std::vector<Candidate> candidates) {
         term_.GetBudget().ReserveRate(task->resources, rate);
         StartTask(candidate, *std::move(task), rate);
         has_started = true;
-        blocked_count = 0;
       } else {
-        ++blocked_count;
-        if (!first_blocked) first_blocked = candidate;
+        blocked_candidates.push_back(candidate);
       }
     }
-    if ((index + 1) % kPlansPerSlice == 0) co_await context_.EndSlice();
+    if (++plan_count % kPlansPerSlice == 0) co_await context_.EndSlice();
   }
-  if (!first_blocked || !context_.IsActive()) is_waiting_ = false;
-  if (!is_waiting_ || has_started) co_return has_started;
-  // Queued copies would never leave enough free. Those of a repair cost a k-th of a rebuild, so
+  candidates = std::move(blocked_candidates);
+  co_return has_started;
+}
+
+Task<bool> ChunkRebuilder::WaitForRate(Candidate candidate) {
+  // The queued copies of a repair would never leave enough free. They cost a k-th of a rebuild, so
   // only an urgent one competes with them.
-  if ((running_count_ > 0 && !term_.HasWaitingRepairs()) ||
-      (!first_blocked->is_urgent && term_.HasWaitingUrgentRepairs())) {
+  if (!context_.IsActive() ||
+      (term_.HasWaitingUrgentRepairs() ? !candidate.is_urgent : running_count_ > 0)) {
     co_return false;
   }
-  std::optional<RepairTask> task = PlanTask(*first_blocked);
+  std::optional<RepairTask> task = PlanTask(candidate);
   if (!task) co_return false;
   const absl::StatusOr<uint64_t> rate = co_await term_.GetRateQueue().ReserveRate(
       task->resources, std::bind_front(&ChunkRebuilder::GetRebuildFraction, this));
-  if (rate.ok()) StartTask(*first_blocked, *std::move(task), *rate);
+  if (rate.ok()) StartTask(candidate, *std::move(task), *rate);
   co_return rate.ok();
 }
 
@@ -282,9 +295,15 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& cand
         disks[(first_index + index * disks.size() / candidates.size()) % disks.size()];
   }
   const DiskList conflicts = term_.GetStripeSpreads().FindConflicts(chunk_id, {}, candidates);
+  const ColdOccupancy occupancy = term_.GetStripeSpreads().GetColdOccupancy(chunk_id);
+  const bool may_crowd_rack =
+      candidate.may_crowd_rack &&
+      context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
   return std::ranges::max(candidates, {}, [&](DiskIndex disk) {
-    return std::pair(std::ranges::count(conflicts, disk) == 0,
-                     GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));
+    return std::pair(
+        std::ranges::count(conflicts, disk) == 0 ||
+            (may_crowd_rack && occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1}),
+        GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));
   });
 }
 

@@ -24,8 +24,6 @@ class ChunkRebuilder {
   // Returns after the end of the term.
   Task<> RebuildContinuously();
 
-  bool IsWaitingForBandwidth() const { return is_waiting_; }
-
  private:
   struct Attempts {
     uint32_t count = 0;
@@ -40,6 +38,8 @@ class ChunkRebuilder {
     ChunkId chunk_id = 0;
     // Has the priority of a last replica, and does not wait for the dead timeout.
     bool is_urgent = false;
+    // A cold member may become one too many in its rack, until a move spreads the stripe.
+    bool may_crowd_rack = false;
   };
 
   double GetRebuildFraction() const;
@@ -49,8 +49,11 @@ class ChunkRebuilder {
   // Returns a bounded number of the most urgent members, ordered by margin.
   Task<std::vector<Candidate>> ListCandidates();
   void AppendCandidates(const Stripe& stripe, int margin, std::vector<Candidate>& candidates) const;
-  // Returns false if no task has started.
+  // These three return false if no task has started. `candidates` must outlive the call.
   Task<bool> StartTasks(std::vector<Candidate> candidates);
+  // Starts those whose rates are free. If that is none, it keeps only the blocked `candidates`.
+  Task<bool> StartUnblockedTasks(std::vector<Candidate>& candidates);
+  Task<bool> WaitForRate(Candidate candidate);
   // The caller has reserved `bytes_per_second`.
   void StartTask(const Candidate& candidate, RepairTask task, uint64_t bytes_per_second);
   Task<> RunTask(Candidate candidate, RepairTask task);
@@ -67,7 +70,6 @@ class ChunkRebuilder {
   LeaderTerm& term_;
   LeaderContext& context_;
   const StripeOutages& outages_;
-  bool is_waiting_ = false;
   size_t running_count_ = 0;
   ConditionVariable task_end_;
   TaskGroup tasks_;

@@ -97,7 +97,7 @@ double EncodingThrottle::GetPolicyFraction() const {
   const LeaderContext& context = term_.GetContext();
   if (!context.AllowsChanges() || term_.GetMonitor().IsRepairHeld() ||
       term_.GetMonitor().IsRepairExpected() || term_.GetDispatcher().HasConcurrentCopies() ||
-      term_.HasWaitingUrgentRepairs() || is_rebuild_waiting_()) {
+      term_.HasWaitingUrgentRepairs() || term_.GetDispatcher().IsRebuildWaiting()) {
     return 0;
   }
   const proto::BackgroundPolicy& policy = context.GetState().GetBackgroundPolicy();

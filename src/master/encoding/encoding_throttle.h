@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -21,9 +20,7 @@ class EncodingThrottle {
  public:
   using JobId = uint64_t;
 
-  // Encoding pauses while `is_rebuild_waiting` returns true.
-  EncodingThrottle(LeaderTerm& term, std::function<bool()> is_rebuild_waiting)
-      : term_(term), is_rebuild_waiting_(std::move(is_rebuild_waiting)) {}
+  explicit EncodingThrottle(LeaderTerm& term) : term_(term) {}
 
   // `parity_bytes` is in the unit of WritableSpace, and counts until RemoveJob(). The job reads
   // `input_count` members at a time.
@@ -60,7 +57,6 @@ class EncodingThrottle {
   void RefreshLimit();
 
   LeaderTerm& term_;
-  const std::function<bool()> is_rebuild_waiting_;
   absl::btree_map<JobId, Job> jobs_;
   // The sums over `jobs_`.
   uint64_t pending_parity_bytes_ = 0;

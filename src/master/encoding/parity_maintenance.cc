@@ -1,6 +1,5 @@
 #include "master/encoding/parity_maintenance.h"
 
-#include <functional>
 #include <memory>
 
 #include "master/encoding/chunk_rebuilder.h"
@@ -21,8 +20,7 @@ Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
   const absl::btree_set<StripeId> pending_ids =
       context.GetState().GetStripes().GetPendingStripeIds();
   ChunkRebuilder rebuilder(*term);
-  EncodingThrottle throttle(*term,
-                            std::bind_front(&ChunkRebuilder::IsWaitingForBandwidth, &rebuilder));
+  EncodingThrottle throttle(*term);
   StripeEncoder encoder(*term, settings, throttle);
   ColdEncoder cold_encoder(*term, state, settings, throttle);
   CopyRestorer restorer(*term);

@@ -41,6 +41,10 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   // The servers of the members other than `chunk_id`, including the destinations of running copies.
   StripeOccupancy GetOccupancy(const Stripe& stripe, ChunkId chunk_id) const;
 
+  // The disks of the other members of the chunk's cold stripe, including the destinations of their
+  // copies. Empty if it has no such stripe.
+  ColdOccupancy GetColdOccupancy(ChunkId chunk_id) const;
+
   // True if a copy beside `kept_disks` on `destination` has the target spread of the chunk's
   // stripe, or the chunk has no stripe.
   bool KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks, DiskIndex destination) const;
@@ -57,9 +61,6 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   bool IsSpreadPending(size_t settled_count) const;
 
  private:
-  // The disks of the other members of the chunk's cold stripe, including the destinations of their
-  // copies. Empty if it has no such stripe.
-  ColdOccupancy GetColdOccupancy(ChunkId chunk_id) const;
   // True if the next replica of the chunk is the one that counts for its cold stripe.
   bool IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const;
   // Returns false if the term has ended.

@@ -33,6 +33,10 @@ class RepairDispatcher {
   // Runs a copy that the scheduler has not created, and releases its planned rate.
   Task<> RunCopyTask(RepairTask task);
 
+  // While a rebuild waits for bandwidth, no drain or move starts.
+  void SetRebuildWaiting(bool is_waiting) { is_rebuild_waiting_ = is_waiting; }
+  bool IsRebuildWaiting() const { return is_rebuild_waiting_; }
+
   // True until the nominal end of a short repair whose copies all run at once.
   bool HasConcurrentCopies() const { return context_.GetTime() < plan_end_time_; }
   size_t GetRunningTaskCount() const { return running_task_count_; }
@@ -104,6 +108,7 @@ class RepairDispatcher {
   // No pass starts before this time.
   TimePoint preemption_end_time_;
   bool has_preempted_plan_ = false;
+  bool is_rebuild_waiting_ = false;
   absl::btree_set<LogIndex> owned_task_ids_;
   // A task of this term up to this index is in `owned_task_ids_` unless its proposal seemed to
   // fail.
