@@ -2,16 +2,66 @@
 
 ## Problem
 
-On five servers with twelve disks and 10 Gbit/s each, 32 writers reached 1,230 MB/s of the links' 1,990, while the disks were under 60% busy.
-The default memory of 512 MiB granted 16 write bursts to twelve disks. TLS and checksums took most of the CPU time.
+On five servers with twelve disks and 10 Gbit/s each, 32 writers reached 1,230 MB/s of the links' 1,990, while the disks were under 60% busy. During a repair at 1,900 MB/s,
+appends were refused and the repair missed its bound, while the disks were 73% busy.
 
-## Gain of each step
+Unless stated, figures are single runs on a 32-core Xeon at a load average of 50 to 140, so rates and latencies are only indicative. *Simulated* figures are free of CPU limits.
 
-`run.py --servers-per-rack 1 --disks-per-server 12 --link-mbit 10000 --file-mib 768`, one run each on a busy 32-core Xeon, so the rates are only indicative.
-CPU time is from 4 s of `perf record -a`, in seconds for each GiB at the mean rate of the run, and so is approximate. It includes the kernel's emulation of the links.
+## Writers
 
-| Cumulative change | MB/s | Disks busy | Event loops | Other threads of the servers | Clients | Disk emulator |
-|---|---|---|---|---|---|---|
-| None | 1,047 | 52% | 3.9 | 6.9 | 2.0 | 3.1 |
-| [TLS records on ipsec-mb](tls-records.md) | 1,189 | 57% | 2.7 | 4.4 | 1.4 | 2.9 |
-| 2,384 MiB of memory, and checksums on threads | 1,437 | 67% | 1.7 | 6.3 | 1.9 | 3.0 |
+`run.py --servers-per-rack 1 --disks-per-server 12 --link-mbit 10000`. The columns after the rate are CPU s/GiB, from 4 s of `perf record -a` at the mean rate of the run, and so are approximate.
+*Kernel* excludes socket copies, and is mostly the emulated network. *Loops* is the part of the total that ran on the servers' event loops.
+
+| Cumulative change | Files, MiB | MB/s | Cipher | Copies | CRCs | Kernel | Disk emulator | Other | Total | Loops |
+|---|---|---|---|---|---|---|---|---|---|---|
+| None | 768 | 1,047 | 3.0 | 2.5 | 0.7 | 3.3 | 3.1 | 1.0 | 13.6 | 1.7 |
+| [TLS records on ipsec-mb](tls-records.md) | 768 | 1,189 | 1.3 | 1.2 | 0.5 | 3.7 | 2.9 | 0.8 | 10.3 | 1.7 |
+| 2,384 MiB of memory; CRCs on threads | 768 | 1,437 | 1.5 | 1.3 | 0.7 | 4.8 | 3.0 | 0.9 | 12.3 | 1.1 |
+| Cheaper emulation | 1,280 | 1,515 | 1.3 | 1.1 | 0.6 | 1.8 | 1.9 | 0.9 | 7.7 | 1.3 |
+
+The last row changes the benchmark, not rackfs. Emulated links passed packets of 16 KiB through up to three virtual switches, where a network card offloads 64 KiB,
+and each disk compared every written page with its stored copy. The two took over 60% of the CPU time. An otherwise idle AMD EPYC guest gave 1,275 MB/s at 17.9 s/GiB before that
+change, and waited 104 s for its host during the run. Figures that the CPU limits are not comparable across that change.
+
+Memory and CRCs were not timed separately on real processes. Simulated, with 32 writers:
+
+| Change | Files, MiB | MB/s |
+|---|---|---|
+| 512 MiB of memory, which grants 16 bursts to twelve disks | 512 | 1,163 |
+| 2 s of bandwidth (chosen) | 512; 1,024 | 1,608; 1,573 and 1,558 |
+| That without scrubbing | 512 | 1,633 |
+| Congestion is reported at all of the credit space instead of half | 1,280 | 1,620, 1,636 |
+| It is never reported | 1,280 | 1,672, 1,637 |
+| That with two chains for every stream | 1,280 | 1,750 |
+| A second chain from 17.5% of a disk's rate instead of 35%; congestion at 1, 1.5 (chosen) and 2 times the space | 1,152 | 1,662; 1,735; 1,742 and 1,751 |
+
+With one chain for each writer, 96 replicas share 60 disks, and every chain runs at the rate of its most shared one. The first seconds, in which new streams have four chains, always reached
+the links' limit. Without congestion reports alone, the fast streams widen and the slow ones finish late.
+
+The default memory stays at 512 MiB for one disk, and for any number on 1 Gbit/s. Repair buffers are for each disk, so they grow only to 48 MiB.
+
+## The main job during a repair
+
+The refusals were correct: appends did take seconds, but not at the disks. The simulator had no refusal at 1,900 MB/s, and a p99 under 0.6 s apart from the failover. On real processes, `ss` showed the
+connections of repair limited by their receiver's window for 82 to 92% of the time, at about 40 MB/s, while the receiver's event loop used 42% of a core.
+A connection hands one frame at a time to a transfer thread and waits for it. With a run queue, that round trip took about 6 ms, for a frame or piece of 256 KiB.
+
+| Steps of 8 s at 1,900 MB/s | p99, ms | Append p50, ms | Repair, MB/s | Disks busy | Refused |
+|---|---|---|---|---|---|
+| Before | 1,941 | 881 | 500 | 80% | 28 in the step before |
+| No limit on client traffic | 1,924 | 900 | 457 | 79% | 0 |
+| That with 32 forwarding connections to each server | 1,621 | 677 | 403 | 76% | 0 |
+| Frames of 1 MiB, and four connections for repair (chosen) | 1,138; 1,527 | 586; 562 | 669; 653 | 86%; 85% | 0 |
+
+I first blamed the client traffic limit, which was active all the time: the emulated links reorder packets, and 1% of the segments were retransmitted without a single drop.
+Not built: reading several frames in one handoff, which costs a copy into aligned buffers.
+
+## Checksums
+
+CRC32C was the largest item of the event loop: 14% of it during that repair, after large reads had already left it, and the copies of repair were 7% more. On another thread the data is cold, and the CRC runs at about 6 GB/s.
+A server below 500 MB/s keeps them on the loop, where they cost no handoff. A repair's source still copies, and its destination still verifies, each piece on the loop.
+
+## One transfer on ten servers
+
+During a repair, one reader got 1,894 MB/s on the EPYC guest, and one writer 886. Simulated with disks of 105 MB/s, the writer gets 1,433 and 1,445 MB/s. Six probing chains instead of three gave 1,195 and 1,407,
+because the client's memory bounds the stripes in flight.
