@@ -18,6 +18,8 @@ constexpr uint32_t kRangePageSize = kReplicasPerRange + kReplicasPerRange / 8;
 constexpr size_t kMaxRangesPerPage = 4;
 constexpr int kReplicasPerStep = 256;
 constexpr size_t kMaxBatchSize = 256;
+// A disk that differs needs about ten round trips, so a large cluster compares more at a time.
+constexpr size_t kDisksPerConcurrentComparison = 256;
 constexpr Duration kMaxAuditInterval = 6h;
 constexpr Duration kMinAuditInterval = 10s;
 
@@ -82,6 +84,9 @@ Task<absl::Status> InventoryReconciler::ReconcileServer(ServerIndex server) {
   std::ranges::copy_if(context_.GetServers().GetServer(server).disks, std::back_inserter(disks),
                        is_due);
   audits_[server].is_due = false;
+  disk_queue_.SetMaxRunningCount(
+      std::max(context_.settings.max_reconciliation_count,
+               context_.GetServers().GetDiskCount() / kDisksPerConcurrentComparison));
   TaskGroup tasks(context_.runtime);
   for (const DiskIndex disk : disks) {
     const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
@@ -133,7 +138,7 @@ Task<absl::StatusOr<bool>> InventoryReconciler::CompareDifferingRanges(DiskIndex
   const size_t page_count = context_.GetChunks().GetInventory(disk).slots.size() / kPageSize;
   if (page_count == 0 || !context_.GetState().HasFeatureLevel(kFeatureLevel4)) co_return false;
   CO_ASSIGN_OR_RETURN(const std::vector<SlotRange> ranges,
-                      co_await FindDifferingRanges(context_, disk, page_mutex_));
+                      co_await FindDifferingRanges(context_, disk));
   if (ranges.empty() || ranges.size() > kMaxRangesPerPage * page_count) co_return false;
   for (const SlotRange& range : ranges) {
     CO_RETURN_IF_ERROR(co_await CompareListing(disk, range, kRangePageSize));
@@ -220,7 +225,7 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk, SlotRange
       co_return absl::AbortedError("the listing is malformed or belongs to another boot");
     }
     Semaphore::Permit permit;
-    if (page_size > kRangePageSize) {
+    if (std::cmp_greater(page.chunk_ids_size(), kRangePageSize)) {
       permit = co_await page_mutex_.Acquire();
       if (!co_await context_.EndSlice()) co_return absl::CancelledError();
     }

@@ -71,7 +71,7 @@ class InventoryReconciler {
   LeaderContext& context_;
   RollbackDetector& rollback_detector_;
   ReplicaChecker& checker_;
-  // Serializes the comparison of pages, so that concurrent listings share one duty cycle.
+  // Serializes the comparison of long pages, so that concurrent listings share one duty cycle.
   Semaphore page_mutex_;
   // Indexed by ServerIndex.
   std::vector<Audit> audits_;

@@ -34,21 +34,18 @@ bool AddRanges(const absl::btree_set<ChunkSlot>& slots, proto::CompareSlotRanges
 }  // namespace
 
 Task<absl::StatusOr<std::vector<SlotRange>>> FindDifferingRanges(LeaderContext& context,
-                                                                 DiskIndex disk,
-                                                                 Semaphore& step_mutex) {
+                                                                 DiskIndex disk) {
   std::vector<SlotRange> ranges;
   ChunkSlot first_slot = 0;
   for (bool is_complete = false; !is_complete;) {
     proto::CompareSlotRangesRequest request;
     request.set_disk_id(context.GetDiskId(disk));
     request.set_first_slot(first_slot);
-    Semaphore::Permit permit = co_await step_mutex.Acquire();
+    if (!co_await context.EndSlice()) co_return absl::CancelledError();
     while (!is_complete && request.digests_size() < kRangesPerRequest) {
       if (!co_await context.EndStep()) co_return absl::CancelledError();
       is_complete = AddRanges(context.GetChunks().GetInventory(disk).slots, request);
     }
-    if (!co_await context.EndSlice()) co_return absl::CancelledError();
-    permit.reset();
     CO_ASSIGN_OR_RETURN(const proto::CompareSlotRangesResponse response,
                         co_await context.CallServerOfDisk(kCompareSlotRangesMethod, disk, request));
     for (const uint32_t index : response.differing_range_indexes()) {

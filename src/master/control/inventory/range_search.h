@@ -17,11 +17,10 @@ inline constexpr uint32_t kReplicasPerRange = 256;
 
 // Returns the ranges in which `disk` has replicas of other slots than the chunk table lists. It
 // reads no chunk record, so it misses a replica that differs only in its length or generation.
-// Needs feature level 4. `step_mutex` is held while the leader's digests are computed.
+// Needs feature level 4.
 //
-// Lifetime: the references must outlive the call.
+// Lifetime: `context` must outlive the call.
 Task<absl::StatusOr<std::vector<SlotRange>>> FindDifferingRanges(LeaderContext& context,
-                                                                 DiskIndex disk,
-                                                                 Semaphore& step_mutex);
+                                                                 DiskIndex disk);
 
 }  // namespace rackfs

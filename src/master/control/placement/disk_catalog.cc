@@ -1,6 +1,7 @@
 #include "master/control/placement/disk_catalog.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace rackfs {
 namespace {
@@ -37,6 +38,10 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
 
   const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full ||
                            stored_view.is_slow != view.is_slow;
+  const auto get_membership = [](const DiskView& disk) {
+    return std::tuple(disk.IsMember(), disk.is_full, disk.server, disk.rack, disk.zone);
+  };
+  if (get_membership(stored_view) != get_membership(view)) ++member_version_;
   const bool has_new_zone = stored_view.zone != view.zone;
   const size_t writable_zone_count = writable_zones_.size();
   if (has_changed) IndexDisk(index, -1);

@@ -158,6 +158,9 @@ class DiskCatalog {
   // Changes whenever the state, the writability or `is_slow` of a disk changes.
   uint64_t GetVersion() const { return version_; }
 
+  // Changes whenever the members that are not full change, or the location of a disk does.
+  uint64_t GetMemberVersion() const { return member_version_; }
+
  private:
   // Maps FailureDomain::GetZoneKey() to a number of disks, which is not zero.
   using ZoneDiskCounts = absl::btree_map<uint64_t, size_t>;
@@ -189,6 +192,7 @@ class DiskCatalog {
   uint64_t max_capacity_bytes_ = 0;
   uint64_t version_ = 1;
   uint64_t zone_version_ = 1;
+  uint64_t member_version_ = 1;
 };
 
 }  // namespace rackfs

@@ -24,6 +24,9 @@ constexpr uint64_t kWideScatterWidth = 1000;
 // A cluster this small uses nearly every copyset anyway, so any disk may be a substitute.
 constexpr size_t kMaxUnrestrictedDiskCount = 32;
 
+// With fewer writable disks than this part, as during a mass restart, few copysets are usable.
+constexpr size_t kScarceWritableDivisor = 3;
+
 // One open chunk costs as much as this fraction of a disk's capacity.
 constexpr double kOpenChunkCost = 0.005;
 
@@ -98,6 +101,9 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChooseAcceptedPlacem
       copyset = ChooseCopyset(catalog_.GetWritableDisks(), avoided_disks, is_accepted);
     if (disks.empty() || (!copyset.empty() && get_load(copyset) < get_load(disks)))
       disks = std::move(copyset);
+    // Further rounds would mostly fail too, and stall the leader while all writers allocate anew.
+    if (catalog_.GetWritableDisks().size() * kScarceWritableDivisor < catalog_.GetDiskCount())
+      break;
   }
   CompletePlacement(avoided_disks, disks);
   CompletePlacement({}, disks);
@@ -192,7 +198,7 @@ std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex
     const CopySpread spread = catalog_.GetSpread(disks);
     const std::optional<DiskIndex> peer =
         FindPeer(CombineKeys(key, disks.size()), spread, catalog_.HasUnusedZone(spread));
-    if (!peer) return std::nullopt;
+    if (!peer || !catalog_.GetDisk(*peer).IsWritable()) return std::nullopt;
     disks.push_back(*peer);
   }
   return disks;

@@ -159,7 +159,7 @@ ColdOccupancy StripeSpreadTracker::GetColdOccupancy(ChunkId chunk_id) const {
 
 const SpreadCapacity& StripeSpreadTracker::GetCapacity() const {
   const DiskCatalog& catalog = context_.GetCatalog();
-  if (std::exchange(capacity_version_, catalog.GetVersion()) != catalog.GetVersion()) {
+  if (std::exchange(capacity_version_, catalog.GetMemberVersion()) != catalog.GetMemberVersion()) {
     capacity_.emplace(catalog);
   }
   return capacity_.value();
