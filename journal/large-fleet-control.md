@@ -47,6 +47,25 @@ servers, and much of the rest the requests themselves, so one request for each s
 With the generated stripes, the same run copied about 150 replicas/s although no chunk was under-replicated. Those stripes consist of consecutive
 chunks wherever they are, so the leader probably spreads their members. The scenario `pause_rebalancing` is meant to exclude such moves.
 
+With rebalancing paused it requested no copy, which confirms that they were moves.
+
+Each batch was followed by one for what had become due meanwhile, so the batches of a poll shrank down to one replica. A batch that has reached the schedule now
+ends the poll. Also, the counters of a heartbeat now age by 25 µs for each disk of the fleet, and its disks are searched from their expected position. Together,
+without polling of the loop, the leader was 13% busy without scrubbing, and 30% and 24% at 6,446 and 8,155 replicas/s. The short period inflates the logged cursors.
+
+## Repair of a dense rack
+
+A rack of 360 disks with 109,000 replicas has 17,090 sources, and some source must read at least 14 chunks. That gives a bound of 132 s. The repair took 143 s:
+the busiest source read 17 chunks, and was idle for 13 s between them, because each task searched all 144 sources of a rack. A search now compares 32.
+The only run after that took 165 s, at a load average of 83 to 114 instead of 38 to 98, so **no gain is shown**. The scheduler left the top of the profile, and
+the occupancy of stripes leads it.
+
+## One lost replica on every disk
+
+With 72 replicas a disk and 10,000 operations/s, 43,200 disks were not reconciled after 207 s: about 240 a second. I blamed the mutex that serializes listings,
+and the spread capacity that each returning disk recomputed. Removing both gave 200 a second, and then leaders stalled for seconds and were replaced. The profile showed
+`FindPeer`: while few disks are writable, each placement tried 32 rounds of 32 copysets, just when every writer needs new chunks. It now tries one round.
+
 ## Stalls
 
 - The scrub age searched the inventory of every disk each second, for 30 ms with 144,000 disks. Each poll of a disk now stores its time, so the age is a scan of one array,

@@ -196,3 +196,35 @@ At 100 racks, 10,027 of 10,031 were; the other four were intact in at least two,
 - **The leader keeps one connection to each chunkserver**, because scrub and repair requests last as long as their work.
 - **200 GB/s and 40 PB of real data are extrapolated**, not measured: 200 GB/s is 17 times the
   highest rate above, and the metadata of 40 PB was tested only without file data.
+
+## Summary of releases 0.1.0 to 0.3.0, with 12,000 disks
+
+The figures are of 0.1.0 unless stated.
+
+    cmake --build --preset release --target rackfs rackfs_scale
+    bench/scale/run_scale.py DIR power_cut steady peak_mix registration failover
+
+Five real masters with TLS and a dead timeout of 10 s hold 150 million chunks in 10 million files. The 12,000 chunkservers are modelled and have no
+data. Clients of 3,000 Zipf-distributed teams send 90% queries and 10% commits, and check every answer. Everything shares one idle 32-core virtual
+machine and one disk. The run needs 75 GiB of memory and a new `DIR`; `--files-per-team 334` selects a tenth of the size.
+
+| Measure | Result |
+|---|---|
+| p99 at 60,000 operations/s | 4.5 (3.8–10.2) ms |
+| The same during a rack repair | 9.1 ms |
+| The same while all chunkservers register, development builds of 0.2.0 | 16 to 25 ms |
+| The same during a snapshot, an early build of 0.2.0, two runs | 19 and 20 ms |
+| Longest wait in a failover, two runs | 2.1 and 2.3 s |
+| Peak operations/s | 563,000 (485,000–608,000) |
+| Peak commits/s, limited by one thread of the leader | 174,000 (135,000–203,000) |
+| Start after a power cut, without log replay, five runs | 26.2 (24.9–62.1) s |
+| The same with the most commits to replay (`longest_log restart`), 0.2.0 | 51 s |
+
+One run of **0.3.0** (e31aeb8) had no error, but was slower. Its p99 was 5.6 ms, and 43 ms during registration. It peaked at 369,000 operations/s,
+and started 36 s after a power cut. The longest wait was 0.4 s during registration, and 3.6 s in a failover.
+
+| Chunks | Files | Memory of a master | Time to load the state |
+|---|---|---|---|
+| 15 million | 1 million | 1.5 GB | 1.6 s |
+| 150 million | 10 million | 14.0 GB | 19 s |
+| 600 million | 10 million | 47.9 GB | 53 s |

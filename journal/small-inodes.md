@@ -29,8 +29,16 @@ Resident memory after a load, as the difference between two sizes of `one_master
 | The layout alone (10.2 and 20.5 million files) | 159 | 225 |
 | With the [parallel load](parallel-load.md) and unequal shards (12.8 and 25.6; 6.4 and 12.8 million) | 157 | 226 |
 
-**The S3 target is missed by 6 bytes, and both goals are missed.** I had calculated 153 and 217. I did not profile the difference; jemalloc's
+**That missed the S3 target by 6 bytes, and both goals.** I had calculated 153 and 217. I did not profile the difference; jemalloc's
 metadata for slabs of 4 KiB is a likely part. A state that has grown by commands has emptier B-tree nodes than a loaded one, and was not measured.
+
+## Attributes in 48 bytes
+
+The excess over my calculation was not free pages: `dirty_decay_ms:0` gave 226.1 bytes, and one arena 225.4. Slabs of 15 pages gave 221.7, so jemalloc's metadata
+is about 4 bytes. The packed attributes had 51 bytes and a header of 6, which the allocator rounds up to 64. A known key now implies the tags and lengths (6 bytes less),
+and a Base64 checksum is stored decoded (3 less). That is exactly 48 for a CRC-32, a size below 10 MB and a default content type, and gave 206 bytes a file.
+Other objects lose as many bytes, but may stay in their size class. Plain files measured 158.8 and 163.0 between 1.9 and 8.3 million files, and 157.9 between
+3.2 and 12.8 million, each with about 1.3 for its chunk.
 
 ## Options that were calculated, not built
 

@@ -1,0 +1,24 @@
+# Queries on several cores, and `fsck`
+
+## Batches
+
+Five masters peaked at 623,000 batched operations/s on an idle 32-core machine, with saturated loops. The target is 750,000.
+
+| Option | Assessment |
+|---|---|
+| Threads that own connections, under a shared lock | Not built. Liveness, credits and admission would all need locks, and the simulator would not run that code |
+| **The loop divides one batch among four threads, and waits** | The state cannot change meanwhile, so nothing is locked, and the fair turns of teams remain. It does nothing for single queries, and a preempted thread delays the loop |
+
+A batch has at most 128 queries, and a slice at least 32. The gain had not been measured when this was written.
+
+## Single operations
+
+The closed loop reached 148,000 operations/s. On a busy machine the generator took 53 µs for each, which would saturate its eight threads at that rate. The scenario
+`unbatched` therefore runs 16 processes.
+
+## `fsck`
+
+A lookup for each file gave 13,000 files/s. A list of the degraded chunks from the leader was not built: it has no file names, and neither a team's view nor
+its totals. A listing now marks the intact files, and only the others need a lookup. With eight directories listed ahead, three masters on a busy machine
+checked 2.1 million files of two chunks at 602,000 files/s in one run. The generated stripes have consecutive chunks, so a page examines few. Files in
+unrelated stripes will be slower.
