@@ -82,12 +82,15 @@ def test_memory_of_a_chunk_is_at_most_64_bytes_apart_from_its_extent_and_stripe(
     assert (large - small) / added_chunk_count - extent_bytes - stripe_member_bytes <= 64
 
 
-# The bounds catch a larger inode. Resident memory varies by about 3 bytes for each file.
 @pytest.mark.timed
-@pytest.mark.parametrize("s3_attributes, max_bytes", [(0, 170), (1, 240)])
-def test_memory_of_a_small_file_is_bounded(create_scenarios, s3_attributes, max_bytes):
+@pytest.mark.parametrize("s3_attributes, max_bytes", [(0, 160), (1, 220)])
+def test_memory_of_a_small_file_is_bounded(create_scenarios, monkeypatch, s3_attributes,
+                                           max_bytes):
+    # The free pages that each arena keeps would add up to 3 bytes for each file at these sizes.
+    monkeypatch.setenv("MALLOC_CONF", "narenas:1,dirty_decay_ms:0")
+    chunk_bytes_per_file = (64 + 20) / 64
     shapes = [Shape(racks=20, servers_per_rack=10, teams=teams, files_per_team=64_000,
                     chunks_per_file=1, files_per_chunk=64, s3_attributes=s3_attributes)
               for teams in (30, 130)]
     small, large = (create_scenarios(shape).run_one_master()["resident_bytes"] for shape in shapes)
-    assert (large - small) / (100 * 64_000) <= max_bytes
+    assert (large - small) / (100 * 64_000) - chunk_bytes_per_file <= max_bytes
