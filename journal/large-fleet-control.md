@@ -65,6 +65,7 @@ the occupancy of stripes leads it.
 With 72 replicas a disk and 10,000 operations/s, 43,200 disks were not reconciled after 207 s: about 240 a second. I blamed the mutex that serializes listings,
 and the spread capacity that each returning disk recomputed. Removing both gave 200 a second, and then leaders stalled for seconds and were replaced. The profile showed
 `FindPeer`: while few disks are writable, each placement tried 32 rounds of 32 copysets, just when every writer needs new chunks. It now tries one round.
+`FindPeer` then fell from 23% to 1% of the samples. That run had a load average of 150, and still lost its leader, so **neither the end of the stalls nor the 3 minutes are shown**.
 
 ## Stalls
 
