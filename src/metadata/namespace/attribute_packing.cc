@@ -146,7 +146,7 @@ size_t PackBase64(std::string_view bytes, std::string& output) {
   for (size_t index = 0; index < kDigestSizes.size(); ++index) {
     const size_t length = (kDigestSizes[index] + 2) / 3 * 4;
     if (length > bytes.size() || bytes[length - 1] != '=') continue;
-    const absl::string_view text(bytes.data(), length);
+    const std::string text(bytes.substr(0, length));
     std::string digest;
     if (!absl::Base64Unescape(text, &digest) || digest.size() != kDigestSizes[index] ||
         absl::Base64Escape(digest) != text) {
@@ -223,7 +223,7 @@ std::string UnpackText(std::string_view& packed_bytes) {
       output += operand[operand_bytes++];
     } else if (code >= kFirstBase64Code) {
       operand_bytes = kDigestSizes[code - kFirstBase64Code];
-      output += absl::Base64Escape({operand.data(), operand_bytes});
+      output += absl::Base64Escape(std::string(operand.substr(0, operand_bytes)));
     } else if (code >= kFirstPhraseCode) {
       output += kPhrases[code - kFirstPhraseCode];
     } else {
