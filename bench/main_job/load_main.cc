@@ -1,8 +1,8 @@
 // The load of one client machine. It prints one line for each operation:
-//   KIND TEAM START_UNIX_SECONDS LATENCY_SECONDS BYTES
+//   KIND TEAM START_UNIX_SECONDS LATENCY_SECONDS BYTES WAIT_SECONDS
 // BYTES is zero for a failed operation, whose KIND is "refused" if it may be repeated. Wrong data
 // aborts the process. When standard input ends, a line of the kind "progress" gives the bytes that
-// each team has transferred so far.
+// each team has transferred so far. WAIT_SECONDS is the longest time of a read without data.
 
 #include <atomic>
 #include <chrono>
@@ -196,7 +196,14 @@ class Load {
 
   void ReadRange(const char* kind, const File& file, const Range& range, double start_time) {
     std::atomic<uint64_t> verified_bytes = 0;
+    std::atomic<double> data_time = start_time;
+    std::atomic<double> wait_seconds = 0;
+    const auto record_wait = [&] {
+      const double now = GetUnixSeconds();
+      wait_seconds = std::max<double>(wait_seconds, now - data_time.exchange(now));
+    };
     const auto verify_bytes = [&](uint64_t offset, std::string_view bytes) {
+      record_wait();
       if (!pool_.VerifyBytes(range.key, range.stream_offset + offset, bytes)) {
         AbortOnWrongData(file, range.offset + offset);
       }
@@ -208,7 +215,8 @@ class Load {
     if (status.ok() && verified_bytes != range.length) {
       AbortOnWrongData(file, range.offset + verified_bytes);
     }
-    PrintResult(kind, file, start_time, range.length, status);
+    record_wait();
+    PrintResult(kind, file, start_time, range.length, status, wait_seconds);
   }
 
   static void AbortOnWrongData(const File& file, uint64_t offset) {
@@ -218,19 +226,22 @@ class Load {
   }
 
   static void PrintResult(const char* kind, const File& file, double start_time,
-                          uint64_t byte_count, const absl::Status& status) {
+                          uint64_t byte_count, const absl::Status& status,
+                          double wait_seconds = 0) {
     // An overload causes thousands of equal refusals.
     static std::atomic<bool> has_printed_refusal = false;
     const bool is_refusal = !status.ok() && IsRefusal(status);
     if (is_refusal ? !has_printed_refusal.exchange(true) : !status.ok()) {
       std::cerr << file.path + ": " + status.ToString() + "\n";
     }
-    PrintLine(is_refusal ? "refused" : kind, file.team, start_time, status.ok() ? byte_count : 0);
+    PrintLine(is_refusal ? "refused" : kind, file.team, start_time, status.ok() ? byte_count : 0,
+              wait_seconds);
   }
 
-  static void PrintLine(const char* kind, size_t team, double start_time, uint64_t byte_count) {
-    std::printf("%s %zu %.4f %.4f %lu\n", kind, team, start_time, GetUnixSeconds() - start_time,
-                byte_count);
+  static void PrintLine(const char* kind, size_t team, double start_time, uint64_t byte_count,
+                        double wait_seconds = 0) {
+    std::printf("%s %zu %.4f %.4f %lu %.4f\n", kind, team, start_time,
+                GetUnixSeconds() - start_time, byte_count, wait_seconds);
   }
 
   const Options options_;

@@ -27,12 +27,15 @@ class Operation:
     latency_seconds: float
     # Zero if the operation failed.
     byte_count: int
+    # The longest time of a read without data.
+    wait_seconds: float = 0
 
 
 def parse_operations(lines: Iterable[str]) -> list[Operation]:
     """Parses the output of load_main.cc."""
-    return [Operation(kind, int(team), float(start_time), float(latency), int(byte_count))
-            for kind, team, start_time, latency, byte_count in map(str.split, lines)]
+    return [Operation(kind, int(team), float(start_time), float(latency), int(byte_count),
+                      float(wait))
+            for kind, team, start_time, latency, byte_count, wait in map(str.split, lines)]
 
 
 def compute_percentiles(operations: Iterable[Operation]) -> list[int]:
@@ -67,6 +70,7 @@ def summarize_operations(operations: list[Operation]) -> Report:
                - min(operation.start_time for operation in operations))
     return {"goodput_mb_per_second": round(byte_count / seconds / 1e6),
             "seconds": round(seconds, 1), "operation_count": len(operations),
+            "longest_read_wait_ms": round(1000 * max(item.wait_seconds for item in operations)),
             "failed_count": sum(operation.byte_count == 0 for operation in operations),
             "p50_p99_max_ms": summarize_latencies(operations), **summarize_refusals(operations),
             "team_p99_ms": [

@@ -19,7 +19,8 @@ CREATED_BLOCK_COUNT = 32
 CHANGED_BLOCK_COUNT = 12
 # Three readers of one block make its chunk popular.
 READER_COUNT = 8
-ROUND_SECONDS = 60
+ROUND_SECONDS = 15
+COMPACTION_TIMEOUT_SECONDS = 45
 
 
 def run_owner_command(environment, *arguments, data=b""):
@@ -64,11 +65,13 @@ def record_overwrite(environment, client, path, block_index):
 
 
 def record_layout(environment, client, path):
+    """Returns the chunk ids of `path`, or None after an error."""
     output, result = run_owner_command(environment, "locate", "--json", path)
-    if result["exit_status"] == 0:
-        client.history.write_event(
-            "wide_layout", path=path,
-            chunk_ids=[extent["chunk_id"] for extent in json.loads(output)])
+    if result["exit_status"] != 0:
+        return None
+    chunk_ids = [extent["chunk_id"] for extent in json.loads(output)]
+    client.history.write_event("wide_layout", path=path, chunk_ids=chunk_ids)
+    return chunk_ids
 
 
 def record_changes(environment, client, path):
@@ -94,8 +97,8 @@ def record_purge(environment, client, path):
 
 
 def run_wide_files(environment, client, deadline):
-    """Keeps each complete file until the next one is complete."""
-    kept_path = None
+    """Keeps the first complete file until the end, and each other one until the next."""
+    kept_paths = []
     while (start := time.monotonic()) < deadline:
         path = f"{client.root}/wide/{client.create_token()}"
         if not record_changes(environment, client, path):
@@ -103,14 +106,19 @@ def run_wide_files(environment, client, deadline):
             continue
         record_layout(environment, client, path)
         record_reads(environment, client, path)
-        if kept_path:
-            record_layout(environment, client, kept_path)
-            record_purge(environment, client, kept_path)
-        kept_path = path
+        kept_paths.append(path)
+        if len(kept_paths) > 2:
+            record_purge(environment, client, kept_paths.pop(1))
         time.sleep(max(0, min(start + ROUND_SECONDS, deadline) - time.monotonic()))
 
 
 def record_final_reads(environment, client, events):
+    """Compaction yields to the repairs of a short run, so this first gives it time."""
+    deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
+    for layout in select_events(events, "wide_layout")[:1]:
+        while (record_layout(environment, client, layout["path"]) == layout["chunk_ids"]
+               and time.monotonic() < deadline):
+            time.sleep(1)
     paths = {item["path"] for item in select_events(events, "wide_write")}
     for path in sorted(paths - {item["path"] for item in select_events(events, "wide_purge")}):
         record_layout(environment, client, path)
