@@ -66,8 +66,10 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   if (context.principal.is_server) {
+    // A later reply would use the link for a cache server that has turned to another replica.
+    const TimePoint deadline = std::min(context.deadline, now + kFetchTimeout * 3 / 4);
     CO_RETURN_IF_ERROR(
-        (co_await fetch_pacer_.Acquire(result.range.data.size(), context.deadline)).status());
+        (co_await fetch_pacer_.Acquire(result.range.data.size(), deadline)).status());
   }
   co_return std::move(result.range);
 }

@@ -17,9 +17,6 @@ constexpr uint32_t kFetchLane = 64;
 // The segments of a run come from one replica, which saves seeks.
 constexpr uint64_t kRunBytes = 4 * kMiB;
 
-// A replica that sends nothing leaves time for the others.
-constexpr Duration kFetchTimeout = 2s;
-
 Task<absl::StatusOr<BlockRange>> FetchRange(ServerContext& server, Address address,
                                             ChunkId chunk_id, proto::ReadChunkRequest request,
                                             CallOptions options) {

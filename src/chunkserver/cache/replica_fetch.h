@@ -7,6 +7,9 @@
 
 namespace rackfs {
 
+// A replica that sends nothing for this long leaves time for the others.
+inline constexpr Duration kFetchTimeout = 2s;
+
 // Returns a nonempty verified prefix of a range from one of the replicas in `grant`, the content of
 // `cache_token`. It reads as the client of `context`. The references must outlive the task.
 Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
