@@ -18,6 +18,8 @@ def format_summary_line(report: Report) -> str:
         fields.append(f"steady={report['steady_mb_per_second']}")
     if report["operation_count"] > 1:
         fields.append(format_percentiles(report.get("admitted_p50_p99_max_ms", latencies["all"])))
+    if "readers of one file" in report["phase"]:
+        fields.append(f"wait={report['longest_read_wait_ms']}ms")
     if refused_count:
         fields.append(f"refused={refused_count}/{report['operation_count']}"
                       f"@{format_percentiles(latencies['refused'])}")

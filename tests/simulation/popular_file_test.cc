@@ -98,6 +98,17 @@ TEST_F(PopularFileTest, ReadersFallBackToTheReplicasIfAllOtherServersAreSilent) 
   });
 }
 
+TEST_F(PopularFileTest, ReadersDoNotWaitForTheTimeoutOfASlowCacheServer) {
+  StartCluster(30);
+  SelectServersWithoutReplica().front()->host->GetInterface().egress.bytes_per_second = 1'000'000;
+
+  const ReaderCrowd::Outcome outcome =
+      ReaderCrowd(*cluster_, 20, "/data/file", content_).WaitForReaders();
+
+  EXPECT_OK(outcome.status);
+  EXPECT_LT(ToSeconds(outcome.max_wait), 3.5);
+}
+
 TEST_F(PopularFileTest, CachedCopiesDoNotCountAsRedundancy) {
   StartCluster(8);
   const Nodes cache_servers = SelectServersWithoutReplica();

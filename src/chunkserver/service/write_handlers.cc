@@ -281,8 +281,10 @@ Task<CreditResult> WaitForChainCredit(ServerContext& server, const ChainPosition
     reply.header.set_has_slow_syncs(true);
   }
   const BandwidthSettings& bandwidth = server.options.bandwidth;
-  reply.header.set_bandwidth(std::min({bandwidth.host_bandwidth, bandwidth.disk_bandwidth,
-                                       position.IsLast() ? UINT64_MAX : reply.header.bandwidth()}));
+  uint64_t rate = std::min(bandwidth.host_bandwidth, bandwidth.disk_bandwidth);
+  // A stream would otherwise take the share of a repair for that of other clients, and narrow.
+  if (server.exchange.GetMasterView().is_repair_active) rate = GetGuaranteedClientRate(rate);
+  reply.header.set_bandwidth(position.IsLast() ? rate : std::min(rate, reply.header.bandwidth()));
   co_return reply;
 }
 

@@ -221,7 +221,8 @@ ChunkWriter::CreditRequest ChunkWriter::RequestCredit(uint64_t offset) {
 }
 
 void ChunkWriter::PrefetchCredit(uint64_t burst_end) {
-  const uint64_t burst_bytes = context_.write_tuning.burst_bytes;
+  // Slow servers grant less than WriteTuning::burst_bytes.
+  const uint64_t burst_bytes = burst_end - sent_length_;
   if (is_congested_ != false ||
       rate_.GetBytesPerSecond() * kMaxPrefetchSeconds < static_cast<double>(burst_bytes)) {
     return;
