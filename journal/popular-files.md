@@ -48,3 +48,25 @@ and readers took that for failed cache servers and went back to the replicas.
 | Other traffic is left twice its rate, not 1.5 times | 8.6 | 6.3 s | 0.37 |
 
 With these and wider reads, 64 readers get 3,640 MB/s, and 500 get 2,965 with a longest wait of 3.3 s.
+
+## Pauses on full links
+
+32 readers of four files on 20 servers with 100 Mbit/s, of which a rack falls silent after 5 s. **Simulated** longest pause of 8 to 24 schedules; each row includes the earlier ones that were kept.
+
+| Change | Pause, s | Verdict |
+|---|---|---|
+| None | 3.5 to 5.6 | |
+| Every read widens fourfold at its start | 8.8 to 14.9 | A popular file stays narrow: 3.2 to 6.9 |
+| A failover has its own connection and takes the least loaded replica | 3.6 to 6.5 | Kept. The first piece had waited behind eight later ones, for up to 9.9 s in a run with 16 files, and now 4.3 |
+| A fetch continues while its bytes arrive, and passes over a silent replica | 3.8 to 6.5 | Kept. Without the first, some schedules had 11.6 |
+| The reader hedges to another copy after 2 s | 2.8 to 5.8 | Removed. It cost 6% of the rate, and delayed a repair. Repeated hedges collapsed once, for 39 s |
+| A replica refuses a fetch that has queued for 1.5 s | Unchanged | Kept. It ended that collapse, in which replicas sent segments that nobody waited for |
+| Silent servers keep their position in the list | 3.3 to 6.7 | Removed |
+| A server with other traffic and a queue of 1 s redirects its first copies, except during a repair | 2.8 to 5.1 | Kept. Servers with a replica had a quarter of the others' rate, but as many segments |
+
+One of the last 24 schedules exceeded 5 s. On real processes, two runs paused for 3.8 and 4.5 s.
+
+## Real processes
+
+With 200 MiB on 40 reference servers and a load average of 50 to 67, two crowds of 64 readers got 3,458 and 3,626 MB/s, and waited at most 1 s for data. 500 readers got 3,844 MB/s,
+none failed, and the longest wait was 5.8 s. The copies in memory thus suffice, and replicas on disk were not built.

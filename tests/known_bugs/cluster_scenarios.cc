@@ -208,41 +208,5 @@ TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {
   RecordProperty("share_percent", absl::StrCat(100.0 * team_bytes[0] * kTeamCount / total_bytes));
 }
 
-Task<absl::Status> ReadAndMeasurePauses(ClientCore& client, std::string path, uint64_t file_bytes,
-                                        Duration& longest_pause) {
-  Runtime& runtime = client.GetRuntime();
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await client.OpenReadStream(std::move(path)));
-  for (uint64_t offset = 0; offset < file_bytes;) {
-    const TimePoint start_time = runtime.GetTime();
-    CO_ASSIGN_OR_RETURN(const Buffer data, co_await reader->ReadNext());
-    longest_pause = std::max(longest_pause, runtime.GetTime() - start_time);
-    offset += data.size();
-  }
-  co_return absl::OkStatus();
-}
-
-TEST_F(ClusterScenario, ReadsOnFullLinksWithASilentRack) {
-  constexpr size_t kFileCount = 4;
-  options_.chunkservers_per_rack = 4;
-  options_.bandwidth.host_bandwidth = 12'500'000;
-  StartCluster(128);
-  for (size_t index = 0; index < kFileCount; ++index)
-    ASSERT_OK(WriteFile(absl::StrCat("/", index)));
-  Duration longest_pause{};
-  std::vector<std::pair<ClientNode, Promise<absl::Status>>> reads;
-  for (size_t index = 0; index < 32; ++index) {
-    const ClientNode client = cluster_->StartClient(absl::StrCat("reader", index));
-    reads.emplace_back(
-        client, StartTask(client.process->GetRuntime(),
-                          ReadAndMeasurePauses(*client.core, absl::StrCat("/", index % kFileCount),
-                                               content_.size(), longest_pause)));
-  }
-  GetWorld().RunFor(5s);
-  for (ServerNode* node : SelectNodes("chunkserver0-")) node->process->Pause();
-  for (const auto& [client, result] : reads)
-    ASSERT_EQ(client.RunTask(result.TakeValue()), absl::OkStatus());
-  RecordProperty("longest_pause_seconds", absl::StrCat(ToSeconds(longest_pause)));
-}
-
 }  // namespace
 }  // namespace rackfs

@@ -67,13 +67,6 @@ def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_reads_on_full_links_leave_a_silent_rack_quickly(measure_scenario):
-    """Not strict, because the pause depends on the schedule, which most changes alter."""
-    seconds = measure_scenario("ReadsOnFullLinksWithASilentRack", "longest_pause_seconds")
-    check_promise(seconds <= 5, f"a read paused for {seconds} s")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
     """Not strict, because most changes alter the plan."""
     ratio = measure_scenario("DamagedSourceLateInAShortRepair", "bound_ratio")

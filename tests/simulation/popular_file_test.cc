@@ -1,3 +1,6 @@
+#include <array>
+#include <deque>
+
 #include "metadata/state_driver.h"
 #include "protocol/cache_methods.h"
 #include "protocol/master_methods.h"
@@ -98,15 +101,23 @@ TEST_F(PopularFileTest, ReadersFallBackToTheReplicasIfAllOtherServersAreSilent) 
   });
 }
 
-TEST_F(PopularFileTest, ReadersDoNotWaitForTheTimeoutOfASlowCacheServer) {
-  StartCluster(30);
-  SelectServersWithoutReplica().front()->host->GetInterface().egress.bytes_per_second = 1'000'000;
+TEST_F(PopularFileTest, ReadsOnFullLinksLeaveASilentRackWithinFiveSeconds) {
+  options_ = {.chunkservers_per_rack = 4, .master = MasterSettings()};
+  options_.bandwidth.host_bandwidth = 12'500'000;
+  StartCluster(128);
+  const std::array paths = {"/0", "/1", "/2", "/3"};
+  for (const char* path : paths) ASSERT_OK(WriteFile(path));
+  std::deque<ReaderCrowd> crowds;
+  for (const char* path : paths) crowds.emplace_back(*cluster_, 8, path, content_);
 
-  const ReaderCrowd::Outcome outcome =
-      ReaderCrowd(*cluster_, 20, "/data/file", content_).WaitForReaders();
+  GetWorld().RunFor(5s);
+  for (ServerNode* node : SelectNodes("chunkserver0-")) node->process->Pause();
 
-  EXPECT_OK(outcome.status);
-  EXPECT_LT(ToSeconds(outcome.max_wait), 3.5);
+  for (ReaderCrowd& crowd : crowds) {
+    const ReaderCrowd::Outcome outcome = crowd.WaitForReaders();
+    EXPECT_OK(outcome.status);
+    EXPECT_LE(ToSeconds(outcome.max_wait), 5);
+  }
 }
 
 TEST_F(PopularFileTest, CachedCopiesDoNotCountAsRedundancy) {

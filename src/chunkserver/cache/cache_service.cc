@@ -24,6 +24,11 @@ constexpr double kPayloadFraction = 0.94;
 constexpr double kOtherTrafficFactor = 2;
 constexpr double kMinCacheFraction = 0.25;
 
+// A server whose cached reads get less than this part of the rate of clients redirects the readers
+// of a first copy while its queue is longer than this time.
+constexpr double kMinUnimpairedFraction = 0.65;
+constexpr double kMaxFirstCopySeconds = 1;
+
 // The part of the rate of clients that cache servers may fetch from a server with a replica.
 constexpr double kMaxFetchFraction = 0.5;
 
@@ -90,6 +95,8 @@ void CacheService::UpdateLimits(uint64_t bandwidth, bool is_repair_active) {
                                  : kPayloadFraction * link_rate;
   cache_rate_ =
       std::max(client_rate - kOtherTrafficFactor * other_rate, kMinCacheFraction * link_rate);
+  // More copies need more fetches, which would delay a repair from the same replicas.
+  redirects_first_copies_ = !is_repair_active && cache_rate_ < kMinUnimpairedFraction * client_rate;
   fetch_pacer_.SetLimit(
       {.bytes_per_second = static_cast<uint64_t>(kMaxFetchFraction * client_rate) + 1,
        .records_wait_time = false});
@@ -110,6 +117,11 @@ std::optional<AdmissionPool> CacheService::SelectPool(const proto::ReadCacheRequ
   const double other_bytes = std::max(0.0, admitted_bytes_.GetValue(now) - segment_bytes);
   if (request.accepts_redirect() &&
       segment_bytes >= kMaxSegmentFraction * cache_rate_ + other_bytes) {
+    return std::nullopt;
+  }
+  // A server with other traffic has a lower rate than the rest, but as many segments.
+  if (request.is_first_copy() && redirects_first_copies_ &&
+      static_cast<double>(paced_bytes_) > kMaxFirstCopySeconds * cache_rate_) {
     return std::nullopt;
   }
   const auto length = static_cast<double>(std::min(request.length(), kCacheSegmentBytes));
@@ -137,7 +149,10 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> CacheService::ReadCache(
                                     std::cref(grant), std::cref(header.cache_token()))};
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   const uint64_t byte_count = result.range.data.size();
-  CO_RETURN_IF_ERROR((co_await pacer_.Acquire(byte_count, context.deadline)).status());
+  paced_bytes_ += byte_count;
+  const absl::Status status = (co_await pacer_.Acquire(byte_count, context.deadline)).status();
+  paced_bytes_ -= byte_count;
+  CO_RETURN_IF_ERROR(status);
   RACKFS_COVERAGE_PROBE("chunkserver.cache_server_read");
   cache_served_bytes_ += byte_count;
   server_.client_reads.AddBytes(byte_count);

@@ -52,6 +52,9 @@ class CacheService {
   // Paces the popular bytes that cache servers fetch from here.
   RateLimiter fetch_pacer_;
   // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
+  bool redirects_first_copies_ = false;
+  // The replies that wait for `pacer_`.
+  uint64_t paced_bytes_ = 0;
   uint64_t cache_served_bytes_ = 0;
   uint64_t sampled_other_bytes_ = 0;
   TimePoint sample_time_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "client/client_context.h"
-#include "client/masters/attempt_set.h"
 
 namespace rackfs {
 namespace {
@@ -17,11 +16,6 @@ constexpr Duration kExpiryCheckInterval = 1s;
 constexpr Duration kLookupTimeout = 1s;
 // Above the longest wait in the queue of a cache server.
 constexpr Duration kCallTimeout = 5s;
-
-// A server with other traffic is slower than the rest, so a late read goes to one more copy.
-// Earlier or repeated hedges overload the replicas with fetches.
-constexpr Duration kMinHedgeDelay = 2s;
-constexpr int kHedgeDelayFactor = 2;
 
 // Each attempt chooses among twice as many copies as the one before, so their number follows the
 // demand for a segment.
@@ -65,37 +59,20 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
 
   const TimePoint start_time = runtime_.GetTime();
   absl::StatusOr<VerifiedRange> range = absl::UnavailableError("no cache server is available");
-  AttemptSet<absl::StatusOr<VerifiedRange>> attempts(runtime_);
-  int attempt = 0;
-  const auto start_next_attempt = [&] {
-    while (attempt < kMaxAttemptCount && !response->addresses().empty()) {
-      const uint64_t copy_count = uint64_t{1} << attempt++;
-      const uint64_t copy_index = copy_count - 1 + runtime_.GetRandomBelow(copy_count);
-      const Address& address = response->addresses(static_cast<int>(
-          (segment_index + copy_index * kCopyStride) % response->addresses_size()));
-      const auto avoidance = avoided_servers_.find(address);
-      if (avoidance != avoided_servers_.end() && runtime_.GetTime() < avoidance->second) continue;
-      request.set_accepts_redirect(attempt < kMaxAttemptCount);
-      attempts.StartAttempt(attempt, ReadFromServer(read, address, request));
-      return;
-    }
-  };
-  start_next_attempt();
-  TimePoint hedge_time =
-      start_time + std::max(kMinHedgeDelay, kHedgeDelayFactor * latency_.GetMean());
-  while (attempts.GetPendingCount() > 0 && !range.ok()) {
-    auto completion = co_await attempts.WaitForCompletion(hedge_time);
-    if (!completion) {
-      hedge_time = kNoDeadline;
-      start_next_attempt();
-      continue;
-    }
-    range = std::move(completion->result);
+  for (int attempt = 0; attempt < kMaxAttemptCount && !response->addresses().empty(); ++attempt) {
+    const uint64_t copy_count = uint64_t{1} << attempt;
+    const uint64_t copy_index = copy_count - 1 + runtime_.GetRandomBelow(copy_count);
+    const Address& address = response->addresses(
+        static_cast<int>((segment_index + copy_index * kCopyStride) % response->addresses_size()));
+    const auto avoidance = avoided_servers_.find(address);
+    if (avoidance != avoided_servers_.end() && runtime_.GetTime() < avoidance->second) continue;
+    request.set_accepts_redirect(attempt + 1 < kMaxAttemptCount);
+    request.set_is_first_copy(attempt == 0);
+    range = co_await ReadFromServer(read, address, request);
     // The replicas could not take the share of a failed cache server, so the next copy does.
     const bool tries_next_copy = IsRedirect(range.status()) || IsServerFailure(range.status());
-    if (tries_next_copy && runtime_.GetTime() - start_time < kCallTimeout) start_next_attempt();
+    if (!tries_next_copy || runtime_.GetTime() - start_time >= kCallTimeout) break;
   }
-  latency_.RecordLatency(runtime_.GetTime() - start_time);
   if (IsServerFailure(range.status()) && !absl::IsDeadlineExceeded(range.status()))
     disabled_until_ = runtime_.GetTime() + kAvoidanceTime;
   co_return range;
@@ -126,7 +103,7 @@ Task<std::shared_ptr<const CacheReader::Route>> CacheReader::ResolveRoute(const 
   co_return route;
 }
 
-Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadFromServer(Read read, Address address,
+Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadFromServer(const Read& read, Address address,
                                                                 proto::ReadCacheRequest request) {
   const ChunkId chunk_id = read.extent->extent().chunk_id();
   const auto reply =

@@ -7,7 +7,6 @@
 #include <tuple>
 
 #include "client/masters/master_client.h"
-#include "client/retry.h"
 #include "protocol/block_checksums.h"
 #include "protocol/cache_methods.h"
 #include "rackfs/types.h"
@@ -52,14 +51,14 @@ class CacheReader {
 
   // The result has a response. `read` must outlive the task.
   Task<std::shared_ptr<const Route>> ResolveRoute(const Read& read);
-  Task<absl::StatusOr<VerifiedRange>> ReadFromServer(Read read, Address address,
+  // `read` must outlive the task.
+  Task<absl::StatusOr<VerifiedRange>> ReadFromServer(const Read& read, Address address,
                                                      proto::ReadCacheRequest request);
   void RemoveExpiredEntries();
 
   Runtime& runtime_;
   RpcClient& rpc_;
   MasterClient& masters_;
-  LatencyEstimator latency_{1s};
   TimePoint disabled_until_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
   // The values are expiries.
