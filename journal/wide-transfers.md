@@ -82,8 +82,50 @@ on an idle machine. In the simulator they gave 884 to 989 for a stream and 930 t
 
 On 20 servers with 100 Mbit/s, a pipe writes 4.6 links instead of 2.4 (goal 5), and `cat` reads 13 instead of 1.8 (one run before, four after, on a busy machine).
 
+## Second round
+
+I traced each frame of single transfers on the emulated hardware, on a machine with a load average of 10 to 60. The MB/s below are such single runs, and serve only as diagnosis.
+
+| Trace | Cause | Change | Effect |
+|---|---|---|---|
+| Some chains acknowledged 8 MiB every 137 ms instead of every 72 | A scrub read of 64 ms followed each burst, because the disk counted as idle in between | A spinning disk is idle only four seek times after a bulk transfer | `put` 621 to 675 before, 726 to 744 after |
+| A stream committed 32, 32, 0, 128, 0 and 871 MiB in steps of 0.2 s | It assigned its whole window at once, so the first or a slow chain held several early stripes | A stripe is assigned when a chain has room, and stripes fill 0.4 of the window instead of 2/3 | Simulated 884 to 989 before, 1,007 to 1,041 after |
+| Eleven chains only after 1 s; ten disks after 0.6 s | The width doubled in each round | It grows fourfold for the first 256 MiB | `cat` 920 and 926 without, 983 and 1,011 with |
+| The last 4 MiB left 0.2 s late | A flush left the partial burst to the committer | It sends it | Not timed alone |
+| A pipe delivered only 600 MB/s | Its reader waited for the event loop after each MiB | Eight pending writes | 433 and 490 before, 717 and 741 after; reversed in two other pairs |
+| Chains on 100 Mbit/s carried 10.5 of 12.5 MB/s | Credits of 1 MiB were not prefetched, since the rule assumed 8 MiB | The rule uses the granted length | A pipe on 20 servers writes 5.4 links instead of 4.6 |
+| On dense servers a stream narrowed from 20 chains to 11 during a repair | Chains delivered 0.4 of the configured rate | A credit names the 65% that a repair leaves | With the equivalent threshold, 729 instead of 583, and `put` 970 instead of 829 |
+| 30 ms away, the client's own credits looked like congestion | A chain queued 32 MiB for the round trip of the server's link, on a connection that carries 3 | The queue follows the rate of a path | Not timed alone |
+| 30 ms away, `put` ended with one chain at 8 to 25 MB/s | `ss` showed a congestion window of a tenth of the others', after a spurious retransmission or an early end of the slow start. CUBIC then needs many seconds | `StragglerDetector`; segments buffer less on flash and are divided down to 16 MiB | Three of 14 runs without it had 259 to 348. Four with it had 498 to 580, and four without 478 to 633, at a load average of 140. Simulated, 3.3 s instead of 4.8 |
+
+- A copy through a private pipe takes the kernel's lock out of the copy. Between two test programs it gave 3.8 instead of 2.4 GB/s for output, and 2.7 instead of 2.0 for input, with `tee`.
+  At 1 GB/s the difference is within the noise, so only output, which can be faster, uses it.
+- No gain: a chain window of 32 MiB (on an idle machine 584 and 735, against 761 and 607), a segment window of 80 MiB (622 and 708, against 742 and 713), and a sync after eight bursts (548 against 712).
+  `tcp_reordering = 100` did not prevent the slow connections.
+- Twelve chains on 40 disks help `put` (simulated 997 against 965), but gave a stream 490 to 712, because its next chunks then share disks. Only `put` uses them.
+- The faster start first applied to every read. On full links it tripled the longest pause, so it now needs first pieces at 0.3 of a path.
+- I saw one hang in `Close()`. It was my setup: the load program had newer headers than its library. The run that once exceeded 170 s had waited 1,686 s for its host's CPUs, and no transfer stalled in over 150 since.
+
+### What limits the goals
+
+MB/s in steps of 0.4 s, for 3,100 MiB on an idle machine, before the last changes of the table:
+
+| Transfer | Steps | Limit |
+|---|---|---|
+| Library write, 761 | 150 660 940 940 940 960 1,050 940 940 520 50 | Eleven disjoint chains at 87 to 95 MB/s. Their disks give 25% to a running scrub batch, and about 12% of the rest to syncs. The first acknowledgement and the last sync cost 0.9 s |
+| Library read, 1,051 | 530 1,170 1,110 1,160 1,150 1,170 1,170 710 | The link, after 0.25 s for the lookup, the connections and the first seeks |
+| `cat` after `put`, 923 | 450 1,100 1,150 1,140 1,080 1,140 1,180 700 190 | Also the last extent of 256 MiB, which has three disks and starts at most 816 MiB ahead |
+
+A write of 1,080 MB/s thus needs more than 40 disks, or none that scrubs. A read of 1,130 needs a file of about 8 GB.
+At 30 ms, `put` reaches 1,000 to 1,250 MB/s in its middle, after 1.3 s of round trips and slow starts.
+
+### The masters' memory
+
+A simulated `put` of 3,100 MiB has 23 extents in 15 chunks, or 1.3 kB, against 1.0 kB for 13 of each. Each chain leaves a partly filled chunk, so the excess is at most about 1.3 kB for a file of any size,
+and can exceed a quarter below about 16 GiB. Avoiding it means finishing on one or two chains, which takes a second. The mount still has the extents of a stream.
+
 ## Open
 
-- At 30 ms, the first acknowledgement takes half a second, and the client's own credits make ten servers report congestion, which narrowed one `put` from 13 chains to 7.
-- The last stripes of a stream cannot move to idle chains, so one slow chain delays the end.
+- A stream 30 ms away needs more than its 880 MiB to ride out a slow connection.
+- The last stripes of a stream are not divided among its idle chains, which costs about 0.15 s.
 - A client that its own 1 Gbit/s link limits still uses three chains, and buffers more than it needs.

@@ -44,6 +44,8 @@ class PathEstimator {
   void RecordPathRate(double bytes_per_second);
 
   double GetBytesPerSecond() const;
+  // The shortest one, or zero.
+  Duration GetRoundTripTime() const { return min_round_trip_time_.value_or(0s); }
   double GetConfiguredBytesPerSecond() const { return bandwidth_; }
   // False if the round trip limits a path, or if one has clearly exceeded the configured rate.
   bool IsLimitedByServers() const;

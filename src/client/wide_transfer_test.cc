@@ -154,5 +154,35 @@ TEST_F(WideTransferTest, WideFileSupportsAppendsOverwritesSnapshotsAndCompaction
   ExpectContent("/file", expected);
 }
 
+class DistantWriteTest : public ClientCoreTest {
+ protected:
+  static SimulatedClusterOptions MakeDistantOptions() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.rack_count = 8;
+    options.chunkservers_per_rack = 4;
+    options.use_encryption = false;
+    options.network.min_latency = options.network.max_latency = 10ms;
+    return options;
+  }
+
+  DistantWriteTest() : ClientCoreTest(MakeDistantOptions()) {}
+};
+
+// The link is too fast for the check of slow links.
+TEST_F(DistantWriteTest, StreamLeavesAChainThatIsFarSlowerThanItsOthers) {
+  WriteRandomFile("/first", 100);
+  world_.GetHost(LocateExtents("/first").at(0).replicas.at(0).server_name)
+      .GetInterface()
+      .ingress.bytes_per_second = 8'000'000;
+  const Buffer data = GenerateData(160 * kMiB);
+  const TimePoint start_time = world_.GetTime();
+
+  ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, data)));
+
+  // The first stripe would take 4.2 s.
+  EXPECT_LT(GetSecondsSince(start_time), 4);
+  ExpectContent("/file", data.GetView());
+}
+
 }  // namespace
 }  // namespace rackfs

@@ -64,6 +64,20 @@ TEST_F(WriteFlowTest, ReplyNamesASlowDiskButNotALongQueue) {
   EXPECT_THAT(reply.header.slow_disk_ids(), testing::ElementsAre(second_.disk_id));
 }
 
+TEST_F(WriteFlowTest, CreditNamesTheBandwidthThatARepairLeaves) {
+  const auto get_bandwidth = [&](ChunkId chunk_id) {
+    return Await(Call(kAcquireCreditMethod, first_, MakeCreditRequest(chain_, chunk_id)))
+        .value()
+        .header.bandwidth();
+  };
+  const uint64_t bandwidth = get_bandwidth(1);
+
+  heartbeat_reply_.set_is_repair_active(true);
+  world_.RunFor(3s);
+
+  EXPECT_NEAR(get_bandwidth(2), 0.65 * bandwidth, 2);
+}
+
 TEST_F(WriteFlowTest, StalledDiskFailsFramesAndCreditRequests) {
   third_.disk->GetConditions().is_stalled = true;
   const TimePoint start_time = world_.GetTime();

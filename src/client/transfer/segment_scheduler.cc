@@ -84,8 +84,9 @@ SegmentScheduler::Segment SegmentScheduler::FindAvailableRemainder() {
   auto segment = std::ranges::find(remainders_, false, &Remainder::has_writer);
   if (segment != remainders_.end() || remainders_.empty()) return segment;
   segment = std::ranges::max_element(remainders_, {}, &Remainder::GetLength);
-  return segment->GetLength() >= 2 * context_.tuning.min_segment_bytes ? segment
-                                                                       : remainders_.end();
+  return segment->GetLength() >= std::max<uint64_t>(context_.tuning.min_segment_bytes, 2)
+             ? segment
+             : remainders_.end();
 }
 
 Task<absl::StatusOr<FileRange>> SegmentScheduler::TakeRange(Segment segment,

@@ -25,6 +25,7 @@ struct TransferTuning {
   // A smaller file is uploaded through one writer, unless the upload is resumable.
   uint64_t min_parallel_bytes = 64 * kMiB;
   // An uploaded segment is contiguous in its chunks, so its size is also that of the extents.
+  // A remainder of this size can still be halved.
   uint64_t min_segment_bytes = 32 * kMiB;
   // Of a download.
   uint64_t max_segment_bytes = 1 * kGiB;

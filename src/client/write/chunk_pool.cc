@@ -24,6 +24,8 @@ constexpr size_t kMaxIdleLeaseCount = 512;
 // Without a choice of disks, the masters would have to leave their copysets.
 constexpr size_t kMinSpareDiskCount = 2;
 
+constexpr Duration kLaneAvoidanceTime = 90s;
+
 constexpr Duration kReleaseDelay = 20ms;
 
 // A writer at the quota fails if no other writer of the client returns a chunk for this long.
@@ -83,7 +85,18 @@ uint32_t ChunkPool::ChooseStreamLane(const proto::AllocatedChunk& chunk) const {
       ++stream_counts.at(*lane - kFirstStreamLane);
     }
   }
+  for (const auto& [connection, expiry] : avoided_lanes_) {
+    if (connection.first == chunk.replicas(0).address() && context_.runtime.GetTime() < expiry) {
+      stream_counts.at(connection.second - kFirstStreamLane) += kMaxTransferWidth;
+    }
+  }
   return kFirstStreamLane + (std::ranges::min_element(stream_counts) - stream_counts.begin());
+}
+
+void ChunkPool::AvoidStreamLane(const proto::AllocatedChunk& chunk, uint32_t lane) {
+  const TimePoint now = context_.runtime.GetTime();
+  std::erase_if(avoided_lanes_, [now](const auto& entry) { return entry.second <= now; });
+  avoided_lanes_[{chunk.replicas(0).address(), lane}] = now + kLaneAvoidanceTime;
 }
 
 Task<bool> ChunkPool::WaitForReturnedChunk(TimePoint deadline) {

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -52,6 +54,9 @@ class ChunkPool {
   // trip, the chains on one connection would share its window.
   uint32_t ChooseStreamLane(const proto::AllocatedChunk& chunk) const;
 
+  // Makes ChooseStreamLane() pass over a slow connection until it has been closed as idle.
+  void AvoidStreamLane(const proto::AllocatedChunk& chunk, uint32_t lane);
+
   // As in the latest allocation. Zero if it is unknown.
   size_t GetClusterDiskCount() const { return cluster_disk_count_; }
 
@@ -91,6 +96,8 @@ class ChunkPool {
   uint64_t batch_size_ = 1;
   uint64_t chunk_capacity_;
   size_t cluster_disk_count_ = 0;
+  // The values are expiries.
+  std::map<std::pair<Address, uint32_t>, TimePoint> avoided_lanes_;
   std::vector<ChunkId> released_chunk_ids_;
 };
 

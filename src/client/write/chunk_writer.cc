@@ -179,6 +179,7 @@ Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter>
     const bool was_slow_write = std::exchange(is_slow_write, HasLateFrame());
     if (is_slow_write != was_slow_write) context_.session.AddSlowWrites(is_slow_write ? 1 : -1);
     if (accepts_slow_link_) continue;
+    LeaveSlowConnection();
     if (HasLateFrame() && !health.HasSlowLink(chunk_.replicas()) && health.TryStartLinkCheck()) {
       health.FinishLinkCheck(co_await FindSlowLink(context_, chunk_.replicas()));
     }
@@ -195,11 +196,28 @@ Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter>
   is_link_monitor_running_ = false;
 }
 
-bool ChunkWriter::HasLateFrame() const {
+TimePoint ChunkWriter::GetOldestSendTime() const {
   const auto frame =
       std::ranges::lower_bound(frames_, acknowledged_length_, {}, &ChunkFrame::offset);
-  return frame != frames_.end() && (*frame)->offset < sent_length_ &&
-         context_.runtime.GetTime() - (*frame)->send_time >= kLateFrameTime;
+  return frame != frames_.end() && (*frame)->offset < sent_length_ ? (*frame)->send_time
+                                                                   : kNoDeadline;
+}
+
+bool ChunkWriter::HasLateFrame() const {
+  return GetOldestSendTime() <= context_.runtime.GetTime() - kLateFrameTime;
+}
+
+void ChunkWriter::LeaveSlowConnection() {
+  SendWindow& send_window = context_.send_window;
+  // A frame that waits for a sync or in a server's queue is not late because of its connection.
+  const TimePoint now = context_.runtime.GetTime();
+  if (!stream_lane_ || delivery_time_ < now - kLinkMonitorInterval ||
+      !send_window.GetStragglerDetector().TryLeaveChain(GetOldestSendTime(), now,
+                                                        send_window.GetPath().GetRoundTripTime())) {
+    return;
+  }
+  context_.chunk_pool.AvoidStreamLane(chunk_, *stream_lane_);
+  Abandon(absl::UnavailableError("the connection to the chain is far slower than the others"));
 }
 
 ChunkWriter::CreditRequest ChunkWriter::RequestCredit(uint64_t offset) {
@@ -326,6 +344,10 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
     context_.retry_budget.RecordSuccess();
     const TimePoint now = context_.runtime.GetTime();
     rate_.FinishRequest(chain_sample, frame->data.size(), now);
+    if (status_.ok() && stream_lane_) {
+      context_.send_window.GetStragglerDetector().RecordAcknowledgement(send_time, now,
+                                                                        frame->data.size());
+    }
     context_.send_window.GetRate().FinishRequest(client_sample, frame->data.size(), now);
   }
   if (bytes_in_flight > 0) {

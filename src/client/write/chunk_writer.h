@@ -110,7 +110,10 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
                    proto::WriteChunkRequest request, uint64_t bytes_in_flight);
   // Runs while frames await their reply. Keeps the chunk open while one is late, and checks links.
   Task<> RunLinkMonitor(std::shared_ptr<ChunkWriter> self);
+  // Returns kNoDeadline if all sent frames are acknowledged.
+  TimePoint GetOldestSendTime() const;
   bool HasLateFrame() const;
+  void LeaveSlowConnection();
   void ReleaseSendWindow(uint64_t byte_count);
   void HandleAcknowledgement(uint64_t end_offset, bool is_durable);
   void HandleSlowDisks(const proto::WriteChunkResponse& reply);

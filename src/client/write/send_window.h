@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "client/transfer_width.h"
+#include "client/write/straggler_detector.h"
 #include "common/constants.h"
 #include "runtime/synchronization.h"
 
@@ -37,6 +38,7 @@ class SendWindow {
   // Describe the frames of all chains.
   RateEstimator& GetRate() { return rate_; }
   PathEstimator& GetPath() { return path_; }
+  StragglerDetector& GetStragglerDetector() { return stragglers_; }
 
   // Records the flags of an AcquireCreditResponse.
   void RecordCredit(bool is_congested, bool has_slow_syncs);
@@ -51,6 +53,7 @@ class SendWindow {
   Runtime& runtime_;
   RateEstimator rate_;
   PathEstimator path_;
+  StragglerDetector stragglers_;
   Semaphore order_;
   ConditionVariable release_;
   uint64_t acquired_bytes_ = 0;

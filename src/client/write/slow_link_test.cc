@@ -125,6 +125,29 @@ TEST_P(UnavoidableLinkTest, WriterDoesNotResend) {
 
 INSTANTIATE_TEST_SUITE_P(, UnavoidableLinkTest, testing::Values(std::tuple(1, true)));
 
+class ShortCreditTest : public ClientCoreTest {
+ protected:
+  static constexpr uint64_t kLinkBytesPerSecond = 12'500'000;
+
+  static SimulatedClusterOptions MakeClusterOptions() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.bandwidth.host_bandwidth = kLinkBytesPerSecond;
+    options.network.min_latency = options.network.max_latency = 5ms;
+    return options;
+  }
+
+  ShortCreditTest() : ClientCoreTest(MakeClusterOptions()) {}
+};
+
+TEST_F(ShortCreditTest, ChainDoesNotIdleBetweenCredits) {
+  WriteRandomFile("/first", kMiB);
+  const TimePoint start_time = world_.GetTime();
+
+  const Buffer data = WriteRandomFile("/file", 15 * kMiB);
+
+  EXPECT_GT(data.size() / GetSecondsSince(start_time) / kLinkBytesPerSecond, 0.65);
+}
+
 class SlowServerLinkTest : public ClientCoreTest {
  protected:
   static constexpr uint64_t kLinkBytesPerSecond = 600'000;

@@ -34,8 +34,10 @@ constexpr size_t kProbingChainCount = 3;
 // Chains gain nothing from sharing a full link or disk, and lose on a spinning one. With more of
 // the disks in use, the masters rarely find three idle ones in three racks.
 constexpr double kMaxUsedDiskFraction = 0.85;
+// Segments commit independently, so a shared disk slows only its own chains.
+constexpr double kMaxSegmentDiskFraction = 0.9;
 
-size_t ComputeClientWidth(ClientContext& context) {
+size_t ComputeClientWidth(ClientContext& context, double max_disk_fraction) {
   SendWindow& send_window = context.send_window;
   const PathEstimator& path = send_window.GetPath();
   const double rate = send_window.GetRate().GetBytesPerSecond();
@@ -50,16 +52,20 @@ size_t ComputeClientWidth(ClientContext& context) {
   const auto disk_count = static_cast<double>(context.chunk_pool.GetClusterDiskCount());
   if (!(send_window.HasSlowSyncs() || path.IsLimitedByServers()) || disk_count == 0) return width;
   const auto disjoint_count =
-      static_cast<size_t>(std::lround(kMaxUsedDiskFraction * disk_count / kReplicaCount));
+      static_cast<size_t>(std::lround(max_disk_fraction * disk_count / kReplicaCount));
   return std::min(width, std::max(disjoint_count, kProbingChainCount));
+}
+
+size_t ComputeChainShare(ClientContext& context, size_t stream_count, double max_disk_fraction) {
+  const size_t width = ComputeClientWidth(context, max_disk_fraction);
+  const size_t total_count = std::max({context.memory.write_stream_count, stream_count, size_t{1}});
+  return (width * stream_count + total_count - 1) / total_count;
 }
 
 }  // namespace
 
-size_t ComputeChainShare(ClientContext& context, size_t stream_count) {
-  const size_t width = ComputeClientWidth(context);
-  const size_t total_count = std::max({context.memory.write_stream_count, stream_count, size_t{1}});
-  return (width * stream_count + total_count - 1) / total_count;
+size_t ComputeSegmentWriterLimit(ClientContext& context, size_t open_count) {
+  return ComputeChainShare(context, open_count, kMaxSegmentDiskFraction);
 }
 
 WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool may_stripe) {
@@ -69,7 +75,7 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
   const auto get_share = [&](uint64_t bytes) {
     return std::max(bytes / stream_count, kWriteBurstBytes);
   };
-  const size_t chain_count = may_stripe ? ComputeChainShare(context, 1) : 1;
+  const size_t chain_count = may_stripe ? ComputeChainShare(context, 1, kMaxUsedDiskFraction) : 1;
   const double wide_demand_bytes = std::max(
       context.send_window.GetRate().GetBytesPerSecond() * kMaxWindowSeconds,
       static_cast<double>((chain_count - 1) * tuning.min_stripe_bytes) / kStripeWindowFraction);
@@ -83,9 +89,10 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
   if (plan.chain_count == 1) {
     // A segment buffers only what awaits its sync and commit, since no other can take over the
     // rest.
-    const uint64_t chain_bytes = tuning.chain_window_bytes +
-                                 tuning.bursts_per_sync * tuning.burst_bytes +
-                                 2 * context.send_window.GetPath().GetRoundTripBytes();
+    const uint64_t chain_bytes =
+        tuning.chain_window_bytes +
+        (context.send_window.HasSlowSyncs() ? tuning.bursts_per_sync : 1) * tuning.burst_bytes +
+        2 * context.send_window.GetPath().GetRoundTripBytes();
     plan.window_bytes = std::min(plan.window_bytes, may_stripe ? tuning.window_bytes : chain_bytes);
     plan.narrow_window_bytes = std::min(plan.narrow_window_bytes, plan.window_bytes);
   } else {
