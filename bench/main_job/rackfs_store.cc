@@ -1,5 +1,7 @@
 // Uses only the public API, so that it compiles against any version of the library.
 
+#include <utility>
+
 #include "rackfs/client.h"
 #include "store.h"
 
@@ -19,8 +21,12 @@ class RackfsStore : public Store {
   absl::Status WriteFile(const std::string& path, uint64_t size,
                          const DataSource& source) override {
     const FileWriter writer = client_->CreateFile({.path = path});
-    for (uint64_t offset = 0; offset < size; offset += kRecordBytes) {
-      absl::Status status = writer.Write(MakeRecord(source, offset, kRecordBytes)).Get();
+    // Like the writer for Ceph, it generates each record while earlier ones are pending.
+    Buffer record = MakeRecord(source, 0, kRecordBytes);
+    for (uint64_t end_offset = kRecordBytes; end_offset <= size; end_offset += kRecordBytes) {
+      Future<absl::Status> write = writer.Write(std::exchange(record, {}));
+      if (end_offset < size) record = MakeRecord(source, end_offset, kRecordBytes);
+      absl::Status status = write.Get();
       if (!status.ok()) return status;
     }
     return writer.Close().Get().status();
