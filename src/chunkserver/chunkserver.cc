@@ -92,7 +92,7 @@ void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_serv
   server.client_traffic_limiter.SetUplinkOversubscribed(rack_share < host_share);
   server.client_traffic_limiter.SetGuaranteedRate(
       view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
-  admission_service.SampleLinkUsage(std::min(host_share, rack_share));
+  admission_service.SampleUsage(std::min(host_share, rack_share));
   cache_service.UpdateLimits(std::min(host_share, rack_share), view.is_repair_active);
 }
 

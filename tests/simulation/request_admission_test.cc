@@ -25,7 +25,9 @@ class RequestAdmissionTest : public ControlTest {
     load_options.file_bytes = 8 * kMiB;
     load_options.request_bytes = kRequestBytes;
     load_.emplace(*cluster_, load_options);
-    for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().seek_time = 8ms;
+    for (ServerNode* node : SelectNodes()) {
+      for (SimulatedDisk* disk : node->disks) disk->GetConditions().seek_time = 8ms;
+    }
     // The servers measure the seek time.
     load_->OfferLoad(kCapacityBytesPerSecond / 2, 5s);
     load_->TakeOutcomes();
@@ -63,6 +65,22 @@ class RequestAdmissionTest : public ControlTest {
     while (true) EXPECT_OK(co_await writer->Write(data));
   }
 
+  void ExpectOverloadIsRefused(double offered_factor, double capacity_bytes_per_second) {
+    constexpr Duration kDuration = 30s;
+    load_->OfferLoad(offered_factor * capacity_bytes_per_second, kDuration);
+    std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+    const size_t refusal_count = std::erase_if(outcomes, [](const RequestOutcome& outcome) {
+      if (outcome.status.ok()) return false;
+      EXPECT_TRUE(IsOverloaded(outcome.status)) << outcome.status;
+      EXPECT_LT(outcome.latency, 1s);
+      return true;
+    });
+    EXPECT_GT(refusal_count, 0);
+    EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), 2);
+    EXPECT_GT(outcomes.size() * kRequestBytes / ToSeconds(kDuration), capacity_bytes_per_second);
+    EXPECT_GT(std::ranges::count(outcomes, false, &RequestOutcome::is_read), outcomes.size() / 8);
+  }
+
   std::optional<OpenLoopLoad> load_;
 };
 
@@ -70,20 +88,19 @@ class OverloadFactorTest : public RequestAdmissionTest,
                            public ::testing::WithParamInterface<double> {};
 
 TEST_P(OverloadFactorTest, ExcessIsRefusedAtOnceAndTheRestKeepsLatencyAndGoodput) {
-  constexpr Duration kDuration = 30s;
   StartLoad();
-  load_->OfferLoad(GetParam() * kCapacityBytesPerSecond, kDuration);
-  std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
-  const size_t refusal_count = std::erase_if(outcomes, [](const RequestOutcome& outcome) {
-    if (outcome.status.ok()) return false;
-    EXPECT_TRUE(IsOverloaded(outcome.status)) << outcome.status;
-    EXPECT_LT(outcome.latency, 1s);
-    return true;
-  });
-  EXPECT_GT(refusal_count, 0);
-  EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), 2);
-  EXPECT_GT(outcomes.size() * kRequestBytes / ToSeconds(kDuration), kCapacityBytesPerSecond);
-  EXPECT_GT(std::ranges::count(outcomes, false, &RequestOutcome::is_read), outcomes.size() / 8);
+  ExpectOverloadIsRefused(GetParam(), kCapacityBytesPerSecond);
+}
+
+TEST_P(OverloadFactorTest, ExcessIsRefusedIfOneLinkLimitsManyDisks) {
+  // Of five links, for the mix of the main job.
+  constexpr double kLinkCapacityBytesPerSecond = 55e6;
+  options_.disks_per_chunkserver = 12;
+  options_.bandwidth.host_bandwidth /= kScaleDivisor;
+  StartLoad();
+  load_->OfferLoad(0.8 * kLinkCapacityBytesPerSecond, 10s);
+  for (const RequestOutcome& outcome : load_->TakeOutcomes()) ASSERT_OK(outcome.status);
+  ExpectOverloadIsRefused(GetParam(), kLinkCapacityBytesPerSecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2, 5));

@@ -18,16 +18,17 @@ class AdmissionService {
  public:
   AdmissionService(ServerContext& server, RpcServer& rpc_server);
 
-  // Call periodically, with the lower of this server's shares of its link and of the rack's uplink.
-  void SampleLinkUsage(uint64_t bandwidth);
+  // Call after each heartbeat interval, with the lower of this server's shares of its link and of
+  // the rack's uplink.
+  void SampleUsage(uint64_t bandwidth);
 
  private:
   using EmptyResult = absl::StatusOr<Message<google::protobuf::Empty>>;
 
-  struct DiskState {
-    DiskState();
-
+  // The backlogs of one disk, or of the link and the processors that several disks share.
+  struct ResourceState {
     RequestBacklog& GetBacklog(bool is_write) { return is_write ? writes : reads; }
+    bool TryAdmitRequest(TimePoint now, TeamId team_id, const proto::AdmitRequestRequest& request);
 
     RequestBacklog reads;
     RequestBacklog writes;
@@ -40,7 +41,10 @@ class AdmissionService {
                                    Message<proto::ReleaseRequestRequest> request);
 
   ServerContext& server_;
-  std::map<DiskId, DiskState> disks_;
+  std::map<DiskId, ResourceState> disks_;
+  ResourceState server_state_;
+  // The recent mean by which the calls of SampleUsage() were late.
+  Duration mean_sample_delay_{};
   // The bytes that clients had read and written at `link_sample_time_`.
   std::array<uint64_t, 2> sampled_bytes_{};
   TimePoint link_sample_time_;

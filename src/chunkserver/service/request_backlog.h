@@ -10,9 +10,9 @@
 
 namespace rackfs {
 
-// The pending reads, or the pending writes, of all clients that have a replica on one disk. It
-// limits their number to what completes in a fixed time, which bounds their mean latency wherever
-// they wait. Streams are not counted, so they cannot exclude requests. Performs no I/O.
+// The pending reads, or the pending writes, of all clients that have a replica on one disk or
+// server. It limits their number to what completes in a fixed time, which bounds their mean latency
+// wherever they wait. Streams are not counted, so they cannot exclude requests. Performs no I/O.
 // See journal/request-admission.md.
 //
 // Thread ownership: not thread-safe.
