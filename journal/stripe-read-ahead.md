@@ -31,6 +31,18 @@ of the same stripe from being consumed.
 | Fetch 4 MiB from one member after another, without read-ahead | Only the leader's reservations cap an uplink, and they assume that a job spreads each second over all its sources |
 | More memory for read-ahead | It would have to come from the buffers of clients, and the two stripes could still wait for each other |
 
+## On emulated disks
+
+`bench/main_job/run.py . --scenario parity --step-seconds 210` at d53a4a94, one run on the benchmark machine, whose host was contended. The last row has default chunks and lasted 40 s.
+
+| Offered MB/s | Chunks, MiB | Fetched; committed, MB/s | Backlog, GB | p99, ms | Peak link share |
+|---|---|---|---|---|---|
+| 183, with a tenth of the write limit | 16 | 129; 41 | Level at 5 from 90 s on | 341 | 23.8% |
+| 712, which is 95% of the sustained load | 16 | 25; 15 | Grows by 190 MB/s | **1,306**, with 17 refusals | 22.9% |
+| 712 | 256 | 20; none yet | | 671 | 19.4% |
+
+The second row had no control without parity, so its p99 may come from the small chunks, the host or the encoding.
+
 ## Many cold jobs
 
 A request needs a rate on each of its 12 sources, and took all that was free. One copy of a parity member thus stopped every job with a source on its two disks, and under half of the disks' budget was reserved.
@@ -48,5 +60,20 @@ A request needs a rate on each of its 12 sources, and took all that was free. On
 
 All rows append 2 MiB of each parity member at a time, and together; it was 512 KiB, one after another. That gain was not measured by itself. The share is 0.8 servers divided by the jobs, so a lone job keeps its full rate.
 
-In the middle of the run the rate is about 140 MB/s, and windows of 2.5 MiB allow about 200. A request keeps its sources' rates while it writes, which is a fifth of its time. Reserving less than
-a job reads from a disk would fill the gaps, because each disk enforces the cap itself. It was not tried: drains would then get less than their reserved rates.
+In the middle of the run the rate is about 140 MB/s, and windows of 2.5 MiB allow about 200. A request keeps its sources' rates while it writes, which is a fifth of its time.
+
+## The whole conversion misses its target
+
+The rows above end at the commit. The reduction to one copy then reads all 18 members again, so a byte costs 4.8 on the disks. The target for both is 130 MB/s, of a roofline of 191.
+One run on emulated disks, with 6 GiB on a busy machine, had 88 MB/s. These rows are simulated as above.
+
+| Variant | MB/s | With 1 Gbit/s uplinks |
+|---|---|---|
+| **As built** | 95 | 52 |
+| Each verification of a reduction takes 30% of a disk, and more run at once | 94 | |
+| Also, an encoding request reserves only half of its rate on a disk | 106 | |
+| Only a fifth, and it may take a whole link | 119 | |
+| The same, but only while no copy runs or waits | 98; 93 with the original verifications | 48 |
+
+Each disk enforces the cap itself, so oversubscribing it is safe for clients. But a drain or repair would get less than its reserved rate, and the guard against that removed the gain, probably because a conversion
+moves replicas all the time. None of the variants was kept. Not tried: a priority for copies in the disk's queue, which would make the guard unnecessary; and a reduction that skips parity which was verified minutes ago, which saves a tenth.

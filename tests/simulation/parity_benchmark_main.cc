@@ -23,6 +23,7 @@ struct Options {
   uint64_t chunk_mib = 16;
   uint64_t file_mib = 64;
   size_t lost_rack_count = 1;
+  uint64_t uplink_factor = 10;
 };
 
 SimulatedClusterOptions MakeClusterOptions(const Options& options) {
@@ -40,7 +41,7 @@ SimulatedClusterOptions MakeClusterOptions(const Options& options) {
   cluster.master.control.deletion_delay = 1s;
   cluster.master.control.scrub_min_rate = options.is_cold ? 0 : 21'000'000;
   cluster.bandwidth.host_bandwidth = 125'000'000;
-  cluster.bandwidth.rack_bandwidth = 10 * cluster.bandwidth.host_bandwidth;
+  cluster.bandwidth.rack_bandwidth = options.uplink_factor * cluster.bandwidth.host_bandwidth;
   cluster.bandwidth.disk_bandwidth = 150'000'000;
   return cluster;
 }
@@ -198,6 +199,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--chunk-mib", options.chunk_mib, "Also scales parity.interval");
   app.add_option("--file-mib", options.file_mib, "Size of each of the 32 files");
   app.add_option("--lost-racks", options.lost_rack_count)->check(CLI::Range(0, 3));
+  app.add_option("--uplink-factor", options.uplink_factor, "Relative to the link of a server");
   CLI11_PARSE(app, argument_count, arguments);
   rackfs::ParityBenchmark benchmark(options);
   if (options.is_cold) {
