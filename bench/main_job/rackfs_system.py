@@ -119,7 +119,8 @@ class RackfsSystem(StorageSystem):
                 encoding_seconds = seconds
         seconds = time.monotonic() - start_time
         cold = self.cluster.get_report("status")["cold"]
-        expected_bytes = cold["cold_bytes"] + cold["overhead_bytes"] + 3 * cold["remainder_bytes"]
+        expected_bytes: int = (cold["cold_bytes"] + cold["overhead_bytes"]
+                               + 3 * cold["remainder_bytes"])
         wait_until(lambda: self.measure_stored_bytes() < expected_bytes * MAX_FILE_OVERHEAD)
         megabytes = cold["cold_bytes"] / 1e6
         return {"cold_code": cold["code"], "cold_share": round(cold["cold_bytes"] / byte_count, 3),
