@@ -44,6 +44,11 @@ size_t ComputeClientWidth(ClientContext& context, double max_disk_fraction) {
   size_t width = path.GetWidth(rate, kMinChainUtilization);
   if (!send_window.HasRecentCongestion()) {
     width = std::min(width + kProbingChainCount, path.GetWidth(rate, kMinChainUtilization / 2));
+    // On a dense server, a slow chain probably shares a disk while others are idle.
+    if (send_window.HasSlowSyncs() &&
+        static_cast<double>(send_window.GetLinkBandwidth()) >= 2 * path.GetBytesPerSecond()) {
+      width = std::max(width, std::min<size_t>(2, path.GetWidth(rate, kMinChainUtilization / 4)));
+    }
     if (send_window.GetRate().GetDeliveredBytes() <
         2 * kInitialChainCount * context.write_tuning.min_stripe_bytes) {
       width = std::max(width, path.GetWidth(rate, 1.0 / kInitialChainCount));
