@@ -20,7 +20,7 @@ Unless stated, figures are single runs on a 32-core Xeon at a load average of 50
 | Cheaper emulation | 1,280 | 1,515 | 1.3 | 1.1 | 0.6 | 1.8 | 1.9 | 0.9 | 7.7 | 1.3 |
 
 The last row changes the benchmark, not rackfs. Emulated links passed packets of 16 KiB through up to three virtual switches, where a network card offloads 64 KiB,
-and each disk compared every written page with its stored copy. The two took over 60% of the CPU time. An otherwise idle AMD EPYC guest gave 1,275 MB/s at 17.9 s/GiB before that
+and each disk compared every written page with its stored copy. The kernel and the disk emulator took over 60% of the CPU time. An otherwise idle AMD EPYC guest gave 1,275 MB/s at 17.9 s/GiB before that
 change, and waited 104 s for its host during the run. Figures that the CPU limits are not comparable across that change.
 
 Memory and CRCs were not timed separately on real processes. Simulated, with 32 writers:
@@ -37,6 +37,8 @@ Memory and CRCs were not timed separately on real processes. Simulated, with 32 
 
 With one chain for each writer, 96 replicas share 60 disks, and every chain runs at the rate of its most shared one. The first seconds, in which new streams have four chains, always reached
 the links' limit. Without congestion reports alone, the fast streams widen and the slow ones finish late.
+
+The second chain applies only to spinning disks behind a link of at least twice their rate. It costs extents: a stream that its own link limits to 26–52 MB/s now has stripes too.
 
 The default memory stays at 512 MiB for one disk, and for any number on 1 Gbit/s. Repair buffers are for each disk, so they grow only to 48 MiB.
 
@@ -56,6 +58,22 @@ A connection hands one frame at a time to a transfer thread and waits for it. Wi
 I first blamed the client traffic limit, which was active all the time: the emulated links reorder packets, and 1% of the segments were retransmitted without a single drop.
 Not built: reading several frames in one handoff, which costs a copy into aligned buffers.
 
+With the cheaper emulation, the same steps had a p99 of 741, 603 and 604 ms, at a load average of 100 to 120.
+
+## Overload of the link or the processors
+
+A run on a host that withheld most of its CPU time had admitted requests that took 58 s. [Admission](request-admission.md) limited each disk, and the limits of twelve add up if they share the bottleneck.
+A server with several disks now has one more limit for reads and one for writes. They apply while its link is busy or its timers are 2 ms late on average.
+
+| Overload | Before: goodput, MB/s; p99 | After |
+|---|---|---|
+| Simulated, twelve disks behind 1 Gbit/s, 600 MB/s offered | 469; 13.9 s | 461; 2.0 s |
+| The same, 1,200 MB/s offered | 495; 27.4 s | 486; 1.5 s |
+| Dense hardware on six cores, 1,900 MB/s offered, two steps of 8 s | 1,208, 1,178; 8.6, 10.0 s | 1,502, 1,494; 1.2, 1.4 s |
+
+The machine was less busy in the last cell, which probably explains its goodput. The first refusal of a read has since needed 1.5 times the limit, like the 1.75 of a write.
+A load of 1,900 MB/s that started at once had 75 requests refused, because the limit follows completions and there were none yet. Until its first refusal, a server therefore allows at least 0.2 s of its link.
+
 ## Checksums
 
 CRC32C was the largest item of the event loop: 14% of it during that repair, after large reads had already left it, and the copies of repair were 7% more. On another thread the data is cold, and the CRC runs at about 6 GB/s.
@@ -65,3 +83,6 @@ A server below 500 MB/s keeps them on the loop, where they cost no handoff. A re
 
 During a repair, one reader got 1,894 MB/s on the EPYC guest, and one writer 886. Simulated with disks of 105 MB/s, the writer gets 1,433 and 1,445 MB/s. Six probing chains instead of three gave 1,195 and 1,407,
 because the client's memory bounds the stripes in flight.
+
+With the cheaper emulation, the writer got 914 and 1,043 MB/s at a load average near 170, and 1,285 and 1,527 after the repair. Its event loop used 38% of a core.
+Starting the sync of a whole stripe at once, instead of waiting for others, gave 1,073 and 991, and was dropped: syncs waited only 16 ms.

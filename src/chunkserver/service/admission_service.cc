@@ -22,6 +22,9 @@ constexpr RequestBacklog::Options kServerReadOptions = {
 constexpr RequestBacklog::Options kServerWriteOptions = {
     .base_count = 4, .target_delay = 600ms, .first_refusal_factor = 1.75};
 
+// A new load may have as many of the largest frames pending as the link carries in this time.
+constexpr Duration kInitialBacklogTime = 200ms;
+
 // A server whose timers are this late on average is short of CPU time.
 constexpr Duration kMinCongestedTimerDelay = 2ms;
 constexpr int kTimerDelaySampleCount = 8;
@@ -32,6 +35,12 @@ constexpr Duration kCongestionDuration = 1s;
 constexpr double kMinBusyLinkFraction = 0.4;
 
 constexpr Duration kRetryDelay = 200ms;
+
+RequestBacklog CreateServerBacklog(RequestBacklog::Options options, const ServerContext& server) {
+  options.min_first_refusal_limit = static_cast<double>(server.options.GetServerBandwidth()) *
+                                    ToSeconds(kInitialBacklogTime) / kMaxFrameBytes;
+  return RequestBacklog(options);
+}
 
 }  // namespace
 
@@ -48,7 +57,8 @@ bool AdmissionService::ResourceState::TryAdmitRequest(TimePoint now, TeamId team
 
 AdmissionService::AdmissionService(ServerContext& server, RpcServer& rpc_server)
     : server_(server),
-      server_state_{RequestBacklog(kServerReadOptions), RequestBacklog(kServerWriteOptions)},
+      server_state_{CreateServerBacklog(kServerReadOptions, server),
+                    CreateServerBacklog(kServerWriteOptions, server)},
       link_sample_time_(server.runtime.GetTime()) {
   rpc_server.RegisterHandler(kAdmitRequestMethod,
                              std::bind_front(&AdmissionService::AdmitRequest, this));

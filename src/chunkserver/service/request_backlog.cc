@@ -39,8 +39,8 @@ void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t requ
 double RequestBacklog::ComputeLimit(TimePoint now) const {
   const double limit =
       options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
-  return now < overload_time_ + options_.overload_memory ? limit
-                                                         : options_.first_refusal_factor * limit;
+  if (now < overload_time_ + options_.overload_memory) return limit;
+  return std::max(options_.first_refusal_factor * limit, options_.min_first_refusal_limit);
 }
 
 bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {

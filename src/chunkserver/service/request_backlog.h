@@ -34,6 +34,8 @@ class RequestBacklog {
     // any kind within `overload_memory`.
     Duration overload_memory = 30s;
     double first_refusal_factor = 1;
+    // The least limit in the same case. A load that has just started has no completions yet.
+    double min_first_refusal_limit = 0;
     // The limit then applies until this long after the last refusal.
     Duration refusal_duration = 2s;
     // A request that is not released within this time no longer counts.

@@ -100,5 +100,21 @@ TEST_F(RequestBacklogTest, RequestsOfACrashedClientExpire) {
   EXPECT_EQ(OfferRequests(1, 100), 20);
 }
 
+TEST(RequestBacklogOnsetTest, MinimumLimitAppliesUntilTheFirstRefusal) {
+  RequestBacklog backlog({.base_count = 4, .min_first_refusal_limit = 50});
+  const TimePoint now = TimePoint() + 1h;
+  uint64_t admitted_count = 0;
+  while (backlog.TryAdmitRequest(now, /*team_id=*/1, admitted_count, /*is_congested=*/true)) {
+    ++admitted_count;
+  }
+  // Without completions, the arrivals are a flood, which may have twice the limit.
+  EXPECT_EQ(admitted_count, 100);
+
+  for (uint64_t request_id = 10; request_id < admitted_count; ++request_id) {
+    backlog.ReleaseRequest(now, /*team_id=*/1, request_id, /*has_run=*/false);
+  }
+  EXPECT_FALSE(backlog.TryAdmitRequest(now, /*team_id=*/1, admitted_count, /*is_congested=*/true));
+}
+
 }  // namespace
 }  // namespace rackfs
