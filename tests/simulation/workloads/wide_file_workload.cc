@@ -134,6 +134,7 @@ class WideFileWorkload final : public Workload {
   }
 
   Task<> ReadFile(ClientCore& client, File& file) {
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `file` changes during the read.
     const File initial_state = file;
     const absl::StatusOr<Buffer> bytes = co_await client.ReadFile(file.path);
     if (absl::IsNotFound(bytes.status()) && !initial_state.exists) co_return;
