@@ -68,6 +68,8 @@ SimulatedClusterOptions BuildOptions(const RepairScenario& scenario) {
       bandwidths.host_bandwidth /= 2;
     }
   }
+  // The bound assumes that all chunks are full and of the scenario.
+  options.master.enable_parity = false;
   return options;
 }
 
