@@ -63,6 +63,7 @@ const std::initializer_list<const char*> kLevel3FieldNames = {
 const std::initializer_list<const char*> kLevel4FieldNames = {
     // One name for each line, in alphabetical order.
     "rackfs.proto.ClusterCommand.commit_stripe",
+    "rackfs.proto.ClusterCommand.reduce_copies",
     "rackfs.proto.ClusterCommand.remove_stripe",
     "rackfs.proto.ClusterCommand.restore_copies",
     "rackfs.proto.ClusterCommand.start_stripe",

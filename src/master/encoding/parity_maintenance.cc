@@ -4,6 +4,7 @@
 
 #include "master/encoding/chunk_rebuilder.h"
 #include "master/encoding/cold_encoder.h"
+#include "master/encoding/copy_reducer.h"
 #include "master/encoding/copy_restorer.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_encoder.h"
@@ -23,12 +24,14 @@ Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
   EncodingThrottle throttle(*term);
   StripeEncoder encoder(*term, settings, throttle);
   ColdEncoder cold_encoder(*term, state, settings, throttle);
+  CopyReducer reducer(*term, settings);
   CopyRestorer restorer(*term);
   TaskGroup tasks(context.runtime);
   tasks.Spawn(rebuilder.RebuildContinuously());
   tasks.Spawn(ReclaimStripes(*term, settings.enable_parity));
   for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
   tasks.Spawn(cold_encoder.RunPasses());
+  tasks.Spawn(reducer.ReduceContinuously());
   tasks.Spawn(restorer.RestoreContinuously());
   co_await encoder.RunPasses();
   co_await tasks.Join();

@@ -131,6 +131,8 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       return CommitStripe(command.commit_stripe());
     case proto::ClusterCommand::kRemoveStripe:
       return RemoveStripe(command.remove_stripe());
+    case proto::ClusterCommand::kReduceCopies:
+      return ReduceCopies(command.reduce_copies());
     case proto::ClusterCommand::kRestoreCopies:
       return RestoreCopies(command.restore_copies());
     case proto::ClusterCommand::OPERATION_NOT_SET:

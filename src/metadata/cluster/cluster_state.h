@@ -216,6 +216,7 @@ class ClusterState {
   absl::Status StartStripe(const proto::StartStripe& command);
   absl::Status CommitStripe(const proto::CommitStripe& command);
   absl::Status RemoveStripe(const proto::RemoveStripe& command);
+  absl::Status ReduceCopies(const proto::ReduceCopies& command);
   absl::Status RestoreCopies(const proto::RestoreCopies& command);
   // These two change stripes_, and register or delete the staging replicas.
   void AddStripe(Stripe stripe);

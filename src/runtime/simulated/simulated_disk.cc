@@ -364,7 +364,8 @@ uint64_t SimulatedDisk::GetPreallocatedBytes() const {
 
 uint64_t SimulatedDisk::GetAvailableBytes() const {
   if (conditions_.is_full) return 0;
-  return conditions_.capacity_bytes - std::min(conditions_.capacity_bytes, GetUsedBytes());
+  return conditions_.capacity_bytes -
+         std::min(conditions_.capacity_bytes, GetUsedBytes() + conditions_.foreign_bytes);
 }
 
 }  // namespace rackfs

@@ -19,6 +19,8 @@ class SimulatedRuntime;
 // The performance and the faults of a disk. Changes apply to operations that start afterwards.
 struct DiskConditions {
   uint64_t capacity_bytes = uint64_t{1} << 40;
+  // Of that, the space that other programs use.
+  uint64_t foreign_bytes = 0;
   uint64_t bytes_per_second = 500'000'000;
   // Each operation takes between 0.5 and 1.5 times its latency, after its transfer.
   Duration access_latency = 100us;
