@@ -5,9 +5,6 @@
 namespace rackfs {
 
 Task<absl::Status> ClientCore::SetStorageClass(std::string path, std::optional<StorageRule> rule) {
-  if (rule && rule->storage_class == StorageClass::kCold) {
-    co_return absl::UnimplementedError("the cold class is not available yet");
-  }
   proto::MutationRequest request;
   proto::SetStorageClass& operation = *request.mutable_set_storage_class();
   operation.set_path(std::move(path));
