@@ -1,4 +1,5 @@
 // Faults, drains and moves of chunks that have one copy.
+#include "metadata/cluster/redundancy_policy.h"
 #include "simulation/repair/single_copy_fixture.h"
 
 namespace rackfs {
