@@ -66,7 +66,7 @@ def test_conversion_frees_half_of_the_space_and_is_reversible(cluster, contents)
     assert (report["cold_bytes"], report["disk_bytes"]) == (2 * FILE_BYTES, 3 * FILE_BYTES)
     wait_until(lambda: count_replica_files(cluster) == 36)
     assert cluster.get_report("status")["cold"]["cold_bytes"] == 2 * FILE_BYTES
-    assert b"24.0 MiB with one copy in 2 stripes" in cluster.run_command("status")
+    assert b"24MiB with one copy in 2 stripes" in cluster.run_command("status")
     wait_until(lambda: get_metrics(cluster.get_leader().http_address)[
         "rackfs_cluster_cold_bytes"] == 2 * FILE_BYTES)
 
@@ -81,7 +81,7 @@ def test_conversion_frees_half_of_the_space_and_is_reversible(cluster, contents)
 def test_conversion_continues_after_a_failover(cluster, contents):
     cluster.run_command("background", "--set=rebalance=0%")
     cluster.run_command("storage-class", "/archive", "cold")
-    assert "24.0 MiB to encode" in wait_until(
+    assert "24MiB to encode" in wait_until(
         lambda: "to encode" in (text := cluster.run_command("status").decode()) and text)
     with cluster.pause_nodes(name=cluster.get_leader().name):
         cluster.run_command("background", "--set=rebalance=100%")

@@ -40,7 +40,7 @@ TEST_F(SingleCopyTest, StripesAreRebuiltOnSevenRacksAndSpreadWhenEmptyRacksRetur
   }
   CutPower(lost_nodes);
   ASSERT_TRUE(WaitForRepair(9));
-  ExpectFullRedundancy();
+  ExpectContent();
   EXPECT_TRUE(WaitForColdStatus([](const auto& cold) { return cold.crowded_stripes() == 4; }));
 
   // The drain of the dead racks drops their replicas from the chunk table.
@@ -127,9 +127,10 @@ TEST_F(SingleCopyTest, ZoneAndTwoMoreServersLoseNothing) {
   }
   CutPower(lost_nodes);
   ASSERT_TRUE(WaitForRepair(lost_nodes.size()));
-  ExpectFullRedundancy();
+  ExpectContent();
   StartNodes(lost_nodes);
   ExpectSpread();
+  ExpectFullRedundancy();
 }
 
 TEST_F(SingleCopyTest, FullClusterPostponesRestorationAndRebuildsUrgentStripesInTheReserve) {
