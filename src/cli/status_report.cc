@@ -172,7 +172,7 @@ std::string FormatTeamLoad(const proto::ClusterStatus::TeamLoad& team) {
 
 // Every cold code survives a rack, but only while its stripes are complete and spread.
 uint32_t CountToleratedColdRackFailures(const proto::ColdStatus& cold) {
-  if (cold.cold_bytes() == 0) return UINT32_MAX;
+  if (cold.stripes() == 0) return UINT32_MAX;
   return cold.has_min_margin() || cold.crowded_stripes() > 0 ? 0 : 1;
 }
 
@@ -282,7 +282,7 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         FormatCount(chunks.single_replica(), "chunk"));
   }
   if (const int margin = status.cold().min_margin();
-      status.cold().cold_bytes() > 0 && status.cold().has_min_margin()) {
+      status.cold().stripes() > 0 && status.cold().has_min_margin()) {
     return absl::StrFormat(
         "%s: repair is needed for %s. The weakest stripe can lose %s.",
         margin >= kMinSafeMargin ? "Data is safe but degraded" : "DATA IS AT RISK",
@@ -295,12 +295,12 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "rack failure.",
         FormatCount(chunks.under_replicated(), "chunk"));
   }
-  if (status.cold().cold_bytes() > 0 && status.cold().crowded_stripes() > 0) {
+  if (status.cold().crowded_stripes() > 0) {
     return absl::StrFormat(
         "Data is safe but degraded: too many members share a server, rack or zone in %s.",
         FormatCount(status.cold().crowded_stripes(), "cold stripe"));
   }
-  if (status.cold().cold_bytes() > 0) {
+  if (status.cold().stripes() > 0) {
     return "Data is safe: standard chunks are in three racks and survive any 2 rack failures. Cold "
            "chunks survive a rack and 2 more servers.";
   }

@@ -138,6 +138,8 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   }
   if (context_.master.HasStorageRules()) {
     *status.mutable_cold() = chunk_classes_.status;
+    // The promise of a report must not wait for a survey.
+    status.mutable_cold()->set_stripes(context_.GetState().GetStripes().GetCommittedColdCount());
     if (const auto& margins = tracker_.GetStripeOutages().GetMargins(); !margins.empty()) {
       status.mutable_cold()->set_min_margin(margins.begin()->first);
     }

@@ -293,25 +293,31 @@ void ClassSurveyor::SelectSparseStripes() {
 void ClassSurveyor::RequestMoves(const Stripe& stripe) {
   RedundancyTracker& tracker = term_.GetTracker();
   const DiskCatalog& catalog = context_.GetCatalog();
-  // A member with fewer candidates comes first, so those without a position have three copies.
   std::vector<std::pair<ChunkId, DiskList>> members;
   bool is_moving = false;
+  bool has_single_copy = false;
   for (const ChunkId chunk_id : stripe.chunk_ids) {
-    const auto move = tracker.GetMoves().find(chunk_id);
-    is_moving |= move != tracker.GetMoves().end();
-    members.emplace_back(chunk_id, move != tracker.GetMoves().end()
-                                       ? DiskList{move->second.destination}
-                                       : ListGoodDisks(context_, chunk_id));
+    const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
+    has_single_copy |= record.is_single_copy && record.referenced_bytes > 0;
+    is_moving |= tracker.GetMoves().contains(chunk_id);
+    members.emplace_back(chunk_id, ListGoodDisks(context_, chunk_id));
     if (members.back().second.empty()) return;
   }
-  std::ranges::sort(members, {}, [](const auto& member) {
+  // The members that are left without a position should be those that can move.
+  const auto movable_members = std::ranges::partition(
+      members, [&](const auto& member) { return !tracker.IsChunkOrdinary(member.first); });
+  std::ranges::sort(movable_members, {}, [](const auto& member) {
     return std::pair(member.second.size(), member.first);
   });
   ColdLayout layout(catalog, stripe);
   std::erase_if(members, [&](const auto& member) { return layout.AddMember(member.second); });
+  if (members.empty()) return;
+  if (has_single_copy) status_.set_crowded_stripes(status_.crowded_stripes() + 1);
+  if (is_moving || tracker.GetMoves().size() >= kMaxMoveCount) {
+    status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
+    return;
+  }
   for (const auto& [chunk_id, disks] : members) {
-    is_moving |= tracker.GetMoves().size() >= kMaxMoveCount;
-    if (tracker.GetMoves().size() >= kMaxMoveCount) break;
     if (!tracker.IsChunkOrdinary(chunk_id)) continue;
     // Returns the replica that one on `destination` can replace without a loss of racks or zones.
     const auto find_source = [&](DiskIndex destination) {
@@ -331,7 +337,6 @@ void ClassSurveyor::RequestMoves(const Stripe& stripe) {
     term_.GetStripeSpreads().RecordCopy(chunk_id, *destination);
     is_moving = true;
   }
-  if (!members.empty()) status_.set_crowded_stripes(status_.crowded_stripes() + 1);
   if (is_moving) status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
 }
 

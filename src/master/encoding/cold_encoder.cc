@@ -22,7 +22,7 @@ constexpr Duration kRequestLifetime = 10s;
 
 bool HasPendingWork(const proto::ColdStatus& status) {
   return status.bytes_to_encode() + status.bytes_to_reduce() + status.bytes_to_restore() +
-             status.stripes_to_replace() >
+             status.stripes_to_replace() + status.stripes_to_spread() >
          0;
 }
 
@@ -43,7 +43,11 @@ Task<> ColdEncoder::RunSurveys() {
   uint64_t rule_version = 0;
   TimePoint start_time = TimePoint::min();
   TimePoint due_time = TimePoint::min();
+  bool had_outage = false;
   while (co_await context_.Sleep(kPollInterval)) {
+    // Rebuilds may have crowded their stripes.
+    const bool has_outage = !term_.GetTracker().GetStripeOutages().GetMargins().empty();
+    if (std::exchange(had_outage, has_outage) && !has_outage) due_time = TimePoint::min();
     const uint64_t latest_version = state_.GetStorageRuleVersion();
     if (latest_version == 0 || (latest_version == rule_version && context_.GetTime() < due_time &&
                                 classes_.request_time <= start_time)) {
