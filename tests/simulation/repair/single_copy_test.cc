@@ -79,17 +79,27 @@ TEST_F(SingleCopyTest, SixMembersAreRebuiltAndSevenAreReportedAsLost) {
   EXPECT_TRUE(WaitUntil([&] { return CountDataFiles() == 5 * kReplicaCount; }));
 }
 
-TEST_F(SingleCopyTest, DamagedCopyIsRebuiltInPlace) {
+TEST_F(SingleCopyTest, DamagedDataAndParityAreRebuilt) {
   StartColdCluster();
   const Stripe stripe = GetColdStripe();
   for (const ChunkId chunk_id : {stripe.chunk_ids.front(), stripe.chunk_ids.back()}) {
     ASSERT_EQ(DamageAllReplicas(chunk_id), 1);
   }
-  const std::set<std::string> replicas = ListReplicas(SelectNodes());
   ExpectContent();
   GetWorld().RunFor(1min);
   ExpectFullRedundancy();
-  EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
+  EXPECT_EQ(ListReplicas(SelectNodes()).size(), kMemberCount);
+}
+
+TEST_F(SingleCopyTest, RebalancingGivesALargeDiskOneMemberOfEachStripe) {
+  StartColdCluster(8);
+  const Nodes nodes = {SelectNodes().back()};
+  ASSERT_LT(ListReplicas(nodes).size(), 8U);
+  nodes.front()->disks.front()->GetConditions().capacity_bytes *= 1000;
+  EXPECT_TRUE(WaitUntil([&] { return ListReplicas(nodes).size() == 8; }));
+  GetWorld().RunFor(30s);
+  EXPECT_EQ(ListReplicas(nodes).size(), 8U);
+  ExpectSpread();
 }
 
 TEST_F(SingleCopyTest, DrainCopiesWithoutDecodingAndKeepsTheSpreadAcrossAFailover) {
