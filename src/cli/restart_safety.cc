@@ -47,6 +47,10 @@ std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& statu
                         FormatDetail("dead", FormatServerNames(status, "dead")),
                         FormatDetail("failed or unhealthy", FormatFaultyDiskNames(status)));
   }
+  if (const uint64_t count = status.cold().crowded_stripes(); count > 0) {
+    return absl::StrCat("found ", FormatCount(count, "cold stripe"),
+                        " with too many members on one server, rack or zone");
+  }
   const std::string down_racks =
       FormatRackNames(status, [](const Rack& rack) { return rack.chunkservers().live() == 0; });
   if (!down_racks.empty()) return "start or drain the racks without a live server: " + down_racks;

@@ -38,19 +38,14 @@ TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {
   return use == Use::kCold ? TargetClass::kCold : TargetClass::kUnchanged;
 }
 
-void ChunkClasses::SetUses(UseMap uses) {
-  uses_ = std::move(uses);
-  ++version_;
-}
+void ChunkClasses::SetUses(UseMap uses) { uses_ = std::move(uses); }
 
 void ChunkClasses::SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids) {
   regrouped_chunk_ids_ = std::move(chunk_ids);
-  ++version_;
 }
 
 void ChunkClasses::SetEndangeredChunks(absl::btree_set<ChunkId> chunk_ids) {
   endangered_chunk_ids_ = std::move(chunk_ids);
-  ++version_;
 }
 
 }  // namespace rackfs

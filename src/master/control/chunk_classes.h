@@ -44,9 +44,6 @@ class ChunkClasses {
   // kCold allows ReduceCopies for the chunk, and kStandard calls for RestoreCopies.
   TargetClass GetTargetClass(ChunkId chunk_id) const;
 
-  // Changes whenever GetTargetClass() may have changed for a member of a stripe.
-  uint64_t GetVersion() const { return version_; }
-
   void SetUses(UseMap uses);
   // The chunks are to have three copies for a while, so that they can join other stripes.
   void SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids);
@@ -70,7 +67,6 @@ class ChunkClasses {
   UseMap uses_;
   absl::btree_set<ChunkId> regrouped_chunk_ids_;
   absl::btree_set<ChunkId> endangered_chunk_ids_;
-  uint64_t version_ = 0;
 };
 
 }  // namespace rackfs

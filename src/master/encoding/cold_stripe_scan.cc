@@ -10,18 +10,17 @@ constexpr size_t kStripesPerStep = 32;
 
 }  // namespace
 
-Task<bool> WaitForSurvey(LeaderTerm& term, uint64_t& version) {
+Task<bool> WaitForSurvey(LeaderTerm& term, std::optional<TimePoint>& survey_time) {
   while (co_await term.GetContext().Sleep(kPollInterval)) {
-    if (!term.GetContext().AllowsChanges() || term.GetChunkClasses().GetVersion() == version)
+    if (!term.GetContext().AllowsChanges() || term.GetChunkClasses().survey_time == survey_time)
       continue;
-    version = term.GetChunkClasses().GetVersion();
+    survey_time = term.GetChunkClasses().survey_time;
     co_return true;
   }
   co_return false;
 }
 
 Task<> ScanColdStripes(LeaderContext& context, std::function<Task<>(StripeId)> visit_stripe) {
-  if (context.GetState().GetStripes().GetCommittedColdCount() == 0) co_return;
   const size_t shard_count = context.GetState().GetStripes().GetShards().GetPageCount();
   ScanPacer pacer(context);
   size_t stripe_count = 0;

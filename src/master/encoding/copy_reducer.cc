@@ -21,10 +21,12 @@ constexpr size_t kMaxJobCount = 256;
 }  // namespace
 
 Task<> CopyReducer::ReduceContinuously() {
-  uint64_t version = 0;
-  while (co_await WaitForSurvey(term_, version)) {
+  std::optional<TimePoint> survey_time;
+  while (co_await WaitForSurvey(term_, survey_time)) {
     wait_reason_.clear();
-    co_await ScanColdStripes(context_, std::bind_front(&CopyReducer::ExamineStripe, this));
+    if (term_.GetChunkClasses().status.bytes_to_reduce() > 0) {
+      co_await ScanColdStripes(context_, std::bind_front(&CopyReducer::ExamineStripe, this));
+    }
     co_await jobs_.Join();
     term_.GetChunkClasses().status.set_reduction_wait_reason(wait_reason_);
   }

@@ -14,11 +14,13 @@ constexpr size_t kMaxRunningChunkCount = 4096;
 }  // namespace
 
 Task<> CopyRestorer::RestoreContinuously() {
-  uint64_t version = 0;
-  while (co_await WaitForSurvey(term_, version)) {
+  std::optional<TimePoint> survey_time;
+  while (co_await WaitForSurvey(term_, survey_time)) {
     ForgetFinishedChunks();
     lacks_space_ = false;
-    co_await ScanColdStripes(context_, std::bind_front(&CopyRestorer::ExamineStripe, this));
+    if (term_.GetChunkClasses().status.bytes_to_restore() > 0) {
+      co_await ScanColdStripes(context_, std::bind_front(&CopyRestorer::ExamineStripe, this));
+    }
     term_.GetChunkClasses().status.set_restoration_wait_reason(lacks_space_ ? "free space" : "");
   }
 }

@@ -62,9 +62,9 @@ def test_three_destroyed_racks_lose_nothing(cluster, contents):
     fullest_racks = sorted(set(racks), key=racks.count)[-3:]
     destroy_servers(cluster, lambda node: node.rack in fullest_racks)
     check_recovery(cluster, contents)
-    cluster.try_command("wait-healthy", "--encoded", "--for=0s", "--timeout=3s")
     assert b"too many members share a server, rack or zone" in wait_until(
         lambda: b"too many" in (text := cluster.try_command("status").stdout) and text)
+    assert "too many members" in cluster.get_error("wait-healthy", "--for=0s", "--timeout=1s")
 
 
 @pytest.mark.long
@@ -82,7 +82,8 @@ def test_reports_tell_a_degraded_stripe_from_a_lost_one(cluster, contents):
     destroy_servers(cluster, lambda node: node.name in names[2:7])
     wait_until(lambda: cluster.try_command("status").stdout.startswith(b"DATA IS UNAVAILABLE"))
     assert "no good replica" in cluster.get_error("fsck", "/cold/a")
-    assert cluster.run_command("cat", "/cold/a", "--offset", 7 * MIB) == contents["/cold/a"][7 * MIB:]
+    assert cluster.run_command("cat", "/cold/a", "--offset", 7 * MIB) == (
+        contents["/cold/a"][7 * MIB:])
 
 
 @pytest.mark.long

@@ -111,6 +111,23 @@ TEST_F(CopyReductionTest, OlderBackupCopiesTheOneReplicaThatItFinds) {
   ExpectFullRedundancy();
 }
 
+TEST_F(CopyReductionTest, RestoreFindsSingleCopiesThatHaveMovedSinceTheBackup) {
+  StartColdCluster();
+  CreateBackup();
+  // More members move than the stripe has parity.
+  std::set<std::string> racks;
+  for (const ServerNode* node : ListMemberServers(kMemberCount)) {
+    if (racks.size() == 8 || !racks.insert(node->host->GetRack()).second) continue;
+    ASSERT_TRUE(WaitUntil([&] { return Drain(node->GetName())->remaining_replicas() == 0; }));
+    GetWorld().RunFor(10s);
+  }
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  ASSERT_TRUE(WaitForRepair(0));
+  ExpectContent();
+}
+
 TEST_F(CopyReductionTest, BackupOlderThanTheTrashLifetimeDelaysNothing) {
   options_.master.trash_lifetime = 2min;
   StartUnreducedCluster();
