@@ -281,6 +281,11 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
         FormatCount(chunks.single_replica(), "chunk"));
   }
+  if (status.cold().crowded_stripes() > 0) {
+    return absl::StrFormat(
+        "DATA MAY BE AT RISK: too many members share a server, rack or zone in %s.",
+        FormatCount(status.cold().crowded_stripes(), "cold stripe"));
+  }
   if (const int margin = status.cold().min_margin();
       status.cold().stripes() > 0 && status.cold().has_min_margin()) {
     return absl::StrFormat(
@@ -294,11 +299,6 @@ std::string FormatSafety(const proto::ClusterStatus& status) {
         "Data is safe but degraded: only two racks hold %s. It survives 1 more "
         "rack failure.",
         FormatCount(chunks.under_replicated(), "chunk"));
-  }
-  if (status.cold().crowded_stripes() > 0) {
-    return absl::StrFormat(
-        "Data is safe but degraded: too many members share a server, rack or zone in %s.",
-        FormatCount(status.cold().crowded_stripes(), "cold stripe"));
   }
   if (status.cold().stripes() > 0) {
     return "Data is safe: standard chunks are in three racks and survive any 2 rack failures. Cold "

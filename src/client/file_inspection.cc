@@ -194,6 +194,10 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       part.extent->is_single_copy()
           ? 1
           : std::clamp<size_t>(part.extent->replicas_size(), 1, kReplicaCount));
+  // The masters examine the stripe of a good single copy only if another member is absent.
+  const bool is_stripe_degraded =
+      part.extent->is_single_copy() &&
+      part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNEXAMINED;
   uint64_t start = part.range.offset;
   for (const uint64_t end : boundaries) {
     std::set<std::string> racks;
@@ -213,7 +217,7 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       if (!replica.is_disk_unhealthy() && replica.state() != "suspect")
         racks.insert(replica.rack());
     }
-    if (!policy.HasEnoughRacks(racks.size())) {
+    if (is_stripe_degraded || !policy.HasEnoughRacks(racks.size())) {
       std::vector<FileRange>& unreadable_ranges =
           has_unreachable_replica ? check.unavailable_ranges : check.lost_ranges;
       AppendRange({start, end - start},

@@ -44,10 +44,16 @@ Task<> ColdEncoder::RunSurveys() {
   TimePoint start_time = TimePoint::min();
   TimePoint due_time = TimePoint::min();
   bool had_outage = false;
+  uint64_t zone_version = 0;
   while (co_await context_.Sleep(kPollInterval)) {
     // Rebuilds may have crowded their stripes.
     const bool has_outage = !term_.GetTracker().GetStripeOutages().GetMargins().empty();
     if (std::exchange(had_outage, has_outage) && !has_outage) due_time = TimePoint::min();
+    // A changed rack or zone can do that too, and a new one can make room.
+    const uint64_t latest_zone_version = context_.GetCatalog().GetZoneVersion();
+    if (std::exchange(zone_version, latest_zone_version) != latest_zone_version) {
+      due_time = TimePoint::min();
+    }
     const uint64_t latest_version = state_.GetStorageRuleVersion();
     if (latest_version == 0 || (latest_version == rule_version && context_.GetTime() < due_time &&
                                 classes_.request_time <= start_time)) {

@@ -26,7 +26,6 @@ Task<> CopyRestorer::RestoreContinuously() {
 }
 
 Task<> CopyRestorer::ExamineStripe(StripeId stripe_id) {
-  const StripeOutages& outages = term_.GetTracker().GetStripeOutages();
   const Stripe& stripe = *context_.GetState().GetStripes().FindStripe(stripe_id);
   proto::ClusterCommand command;
   uint64_t byte_count = 0;
@@ -36,8 +35,7 @@ Task<> CopyRestorer::ExamineStripe(StripeId stripe_id) {
       if (!context_.GetChunks().GetIrregularSlots().contains(GetChunkSlot(chunk_id))) continue;
       AddRunningChunk(chunk_id);
       // The priority of its copies follows the margin.
-      if (outages.GetMargin(stripe) < kMinSafeMargin)
-        term_.GetTracker().RecordChunkChange(chunk_id);
+      term_.GetTracker().RecordChunkChange(chunk_id);
     } else if (record.referenced_bytes > 0 &&
                term_.GetChunkClasses().GetTargetClass(chunk_id) == TargetClass::kStandard &&
                !ListGoodDisks(context_, chunk_id).empty()) {

@@ -97,7 +97,7 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
         if (is_requested || !include_details) decoded_stripe = stripe;
       } else if (include_details) {
         const Stripe& stripe = *FindDecodingStripe(stripes, chunk_id);
-        if (IsUndecodable(stripe)) extent.set_parity_state(ExamineStripe(stripe, chunk_id));
+        if (IsImpaired(stripe)) extent.set_parity_state(ExamineStripe(stripe, chunk_id));
       }
       extent.set_omits_decoders(decoded_stripe == nullptr);
     }
@@ -109,13 +109,13 @@ void ChunkLocator::MarkIntactFiles(proto::QueryResponse& response) const {
   // The lost history may have deleted any replica.
   if (log_.GetRestoreState() == RestoreState::kFrozen) return;
   const StripeTable& stripes = state_.GetClusterState().GetStripes();
-  absl::flat_hash_map<const Stripe*, bool> decodability_by_stripe;
+  absl::flat_hash_map<const Stripe*, bool> results_by_stripe;
   size_t record_count = 0;
-  const auto is_decodable = [&](const Stripe& stripe) {
-    const auto [entry, is_new] = decodability_by_stripe.try_emplace(&stripe);
+  const auto is_unimpaired = [&](const Stripe& stripe) {
+    const auto [entry, is_new] = results_by_stripe.try_emplace(&stripe);
     if (is_new) {
       record_count += stripe.chunk_ids.size();
-      entry->second = !IsUndecodable(stripe);
+      entry->second = !IsImpaired(stripe);
     }
     return entry->second;
   };
@@ -137,7 +137,7 @@ void ChunkLocator::MarkIntactFiles(proto::QueryResponse& response) const {
       const bool has_parity = HasParity(stripes, chunk_id);
       if (!has_parity) bytes_without_parity += extent.length();
       is_intact = HasIntactReplicas(chunk_id) &&
-                  (!has_parity || is_decodable(*FindDecodingStripe(stripes, chunk_id)));
+                  (!has_parity || is_unimpaired(*FindDecodingStripe(stripes, chunk_id)));
       return is_intact;
     };
     if (!state_.VisitExtents(file.file_id(), 0, check_extent) || !is_intact) continue;
@@ -164,7 +164,7 @@ bool ChunkLocator::HasIntactReplicas(ChunkId chunk_id) const {
   return kStandardRedundancy.HasEnoughRacks(racks.size());
 }
 
-bool ChunkLocator::IsUndecodable(const Stripe& stripe) const {
+bool ChunkLocator::IsImpaired(const Stripe& stripe) const {
   const ChunkTable& chunks = state_.GetClusterState().GetChunks();
   for (const ChunkId chunk_id : stripe.chunk_ids) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
   return std::ranges::count_if(stripe.chunk_ids, [&](ChunkId chunk_id) {
@@ -172,7 +172,7 @@ bool ChunkLocator::IsUndecodable(const Stripe& stripe) const {
              return replica.state == ReplicaState::kGood &&
                     GetServers().IsDiskAvailable(replica.disk_index);
            });
-         }) > stripe.parity_count;
+         }) > (stripe.IsCold() ? 0 : stripe.parity_count);
 }
 
 proto::LocatedExtent::ParityState ChunkLocator::ExamineStripe(const Stripe& stripe,

@@ -61,8 +61,9 @@ class ChunkLocator {
   void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
   // Returns the disks that probably answer and have a replica of the chunk in `state`.
   DiskList ListResponsiveDisks(ChunkId chunk_id, ReplicaState state) const;
-  // True if more members lack a good replica on an available disk than the stripe has parity.
-  bool IsUndecodable(const Stripe& stripe) const;
+  // True if a report must mention the stripe: more members lack a good replica on an available disk
+  // than it has parity, or any member of a cold stripe does.
+  bool IsImpaired(const Stripe& stripe) const;
   proto::LocatedExtent::ParityState ExamineStripe(const Stripe& stripe, ChunkId chunk_id) const;
   void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
                    proto::ChunkGrant& grant) const;

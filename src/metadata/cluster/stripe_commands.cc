@@ -205,6 +205,12 @@ absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
     const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
     if (replaced_stripe == nullptr) continue;
     if (command.holds_replaced_members() || stripe.IsCold()) HoldStripeForBackup(*replaced_stripe);
+    // In a backup, the single copies that stay also depend on the members that leave.
+    for (const ChunkId member_id : replaced_stripe->GetDataChunkIds()) {
+      if (stripe.IsCold() && std::ranges::count(stripe.chunk_ids, member_id) == 0) {
+        HoldChunkForBackup(member_id);
+      }
+    }
     DropStripe(replaced_stripe->stripe_id);
   }
   for (int index = 0; index < command.parities_size(); ++index) {

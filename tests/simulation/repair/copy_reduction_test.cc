@@ -128,6 +128,25 @@ TEST_F(CopyReductionTest, RestoreFindsSingleCopiesThatHaveMovedSinceTheBackup) {
   ExpectContent();
 }
 
+TEST_F(CopyReductionTest, BackupKeepsMembersThatLeaveItsStripeAndArePurged) {
+  StartCluster(kDataCount / 2);
+  ASSERT_OK(WriteFile("/data/other"));
+  GetWorld().RunFor(15s);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForConversion());
+  ASSERT_EQ(GetColdStripe().chunk_ids.size(), kMemberCount);
+  CreateBackup();
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/other", "/other")));
+  ASSERT_TRUE(WaitUntil([&] { return GetColdStripe().chunk_ids.size() < kMemberCount; }));
+  ASSERT_OK(Purge("/other"));
+  GetWorld().RunFor(1min);
+  CutPower(ListMemberServers(2));
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  ExpectContent();
+}
+
 TEST_F(CopyReductionTest, BackupOlderThanTheTrashLifetimeDelaysNothing) {
   options_.master.trash_lifetime = 2min;
   StartUnreducedCluster();

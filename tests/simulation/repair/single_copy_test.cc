@@ -19,6 +19,7 @@ TEST_F(SingleCopyTest, RebuildOfARackKeepsTheSpreadAndIsOnlyDegraded) {
   EXPECT_EQ(status.cold().min_margin(), 4);
   const FileCheck check = CheckFile(/*verify_data=*/false);
   EXPECT_FALSE(check.recoverable_ranges.empty());
+  EXPECT_FALSE(check.under_replicated_ranges.empty());
   EXPECT_TRUE(check.lost_ranges.empty() && check.unavailable_ranges.empty());
   ExpectContent();
 
@@ -77,6 +78,19 @@ TEST_F(SingleCopyTest, SixMembersAreRebuiltAndSevenAreReportedAsLost) {
   EXPECT_EQ(check.lost_ranges.front().length, 7 * kMiB);
   // The stripe no longer protects the other five.
   EXPECT_TRUE(WaitUntil([&] { return CountDataFiles() == 5 * kReplicaCount; }));
+}
+
+TEST_F(SingleCopyTest, CheckReportsAFileWhoseParityIsGone) {
+  StartColdCluster();
+  SetRepairRate(0);
+  Nodes nodes = ListMemberServers(kMemberCount);
+  nodes.erase(nodes.begin(), nodes.begin() + kDataCount);
+  CutPower(nodes);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 6; }));
+  const FileCheck check = CheckFile(/*verify_data=*/false);
+  ASSERT_EQ(check.under_replicated_ranges.size(), 1U);
+  EXPECT_EQ(check.under_replicated_ranges.front().length, kDataCount * kMiB);
+  EXPECT_EQ(check.bytes_without_parity, kDataCount * kMiB);
 }
 
 TEST_F(SingleCopyTest, DamagedDataAndParityAreRebuilt) {
@@ -165,6 +179,9 @@ TEST_F(SingleCopyTest, RestorationIsNeverReportedAsDegradedAndContinuesAfterAFai
   ASSERT_OK(SetRule("/data", ""));
   ASSERT_TRUE(WaitUntil([&] { return CountSingleCopies() == 0; }));
   RestartLeader();
+  // Every member is suspect for a moment.
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
   GetWorld().RunFor(10s);
   EXPECT_EQ(CountDataFiles(), 2 * kDataCount);
   EXPECT_TRUE(CheckFile(/*verify_data=*/true).under_replicated_ranges.empty());

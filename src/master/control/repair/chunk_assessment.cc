@@ -25,7 +25,7 @@ class Assessor {
       const bool is_trimmed =
           assessment.request && assessment.request->priority == RepairPriority::kTrim;
       assessment.redundancy = is_trimmed ? Redundancy::kSurplus : Redundancy::kFull;
-    } else if (IsRestoringCopies()) {
+    } else if (tolerated_count >= 0 && IsRestoringCopies()) {
       assessment.redundancy = Redundancy::kFull;
     } else if (tolerated_count >= 0) {
       assessment.redundancy =
@@ -117,7 +117,7 @@ class Assessor {
   // Any other chunk lists its lost replicas until they have been replaced.
   bool IsRestoringCopies() const {
     return replicas_.size() < policy_.GetCopyCount() && policy_.HasSafeMargin() &&
-           SelectReliableDisks(DiskCondition::kHealthy).size() == replicas_.size();
+           SelectReliableDisks(DiskCondition::kSuspect).size() == replicas_.size();
   }
 
   bool IsLost() const {

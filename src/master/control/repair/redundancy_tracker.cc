@@ -287,11 +287,24 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
   return Redundancy::kFull;
 }
 
-ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
+int RedundancyTracker::ComputeColdMargin(ChunkId chunk_id) const {
   const Stripe* stripe =
       context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
-  ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id,
-                                      stripe == nullptr ? 0 : stripe_outages_.GetMargin(*stripe));
+  if (stripe == nullptr) return 0;
+  int margin = stripe->parity_count;
+  for (const ChunkId member_id : stripe_outages_.ListAbsentMembers(stripe->stripe_id)) {
+    const auto is_presumed_good = [&](Replica replica) {
+      return replica.state == ReplicaState::kGood &&
+             scanner_.GetAssessedDisks()[replica.disk_index].condition <= DiskCondition::kSuspect;
+    };
+    if (std::ranges::none_of(context_.GetChunks().GetReplicas(member_id), is_presumed_good))
+      --margin;
+  }
+  return margin;
+}
+
+ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
+  ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id, ComputeColdMargin(chunk_id));
   if (copies.policy.GetCopyCount() == 1) advisor_.SortReplicas(chunk_id, copies.replicas);
   const RepairHistory history = backoffs_.GetHistory(chunk_id);
   const auto move = moves_.find(chunk_id);

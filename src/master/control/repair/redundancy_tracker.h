@@ -91,6 +91,8 @@ class RedundancyTracker {
   Redundancy RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record, Redundancy redundancy);
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
+  // Returns zero without a cold stripe. As for three copies, a suspect disk makes nothing urgent.
+  int ComputeColdMargin(ChunkId chunk_id) const;
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
 

@@ -65,9 +65,6 @@ class StripeOutages {
   size_t CountAbsentMembers(StripeId stripe_id) const {
     return GetOutage(stripe_id).chunk_ids.size();
   }
-  int GetMargin(const Stripe& stripe) const {
-    return stripe.parity_count - static_cast<int>(CountAbsentMembers(stripe.stripe_id));
-  }
   // True if more members are absent than the stripe has parity, apart from those on reconciling
   // disks. It then protects none of them.
   bool IsUndecodable(StripeId stripe_id) const { return GetOutage(stripe_id).IsUndecodable(); }
