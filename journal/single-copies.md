@@ -21,6 +21,12 @@ step in rackfs that lowers redundancy on purpose. The alternatives below were ju
 - The headline chose its promise by the cold bytes of the last survey. After a failover, and while all cold chunks were being restored, it claimed three racks for every chunk.
 - An unused single copy that is held for a backup would have made the data "unavailable" while its server was silent.
 
+A model's review of the reduction found three losses, none in the command itself:
+
+- A replacement held only the unreferenced members of the old stripe. One that left it for the standard class and was then purged was missing from the latest backup's stripe.
+- A drain took the best disk as a rebuild does. With one writable rack it put eight members there and reported that the source could be removed.
+- The held parity of a replaced stripe cannot be rebuilt, and its loss was not reported.
+
 ## Safety rules
 
 Each rule was disabled in turn:

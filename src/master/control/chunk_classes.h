@@ -58,6 +58,8 @@ class ChunkClasses {
   std::optional<TimePoint> survey_time;
   // Of the latest GetClusterStatusRequest.starts_encoding.
   TimePoint request_time = TimePoint::min();
+  // A replica of a chunk with one copy has changed since the start of the latest survey.
+  bool has_changed_single_copy = false;
   // The chunks of ColdStatus.remainder_bytes.
   absl::btree_set<ChunkId> remainder_chunk_ids;
   // The standard stripes that are to be replaced, because they keep members from becoming cold.

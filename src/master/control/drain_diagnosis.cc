@@ -60,6 +60,13 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
     return absl::StrFormat("no rack without a replica of chunk %016x has a healthy disk with space",
                            chunk_id);
   }
+  if (request->priority == RepairPriority::kDrain &&
+      context.GetChunks().FindChunk(chunk_id)->is_single_copy) {
+    return absl::StrFormat(
+        "its copies run at a %s rate of %g%%, and cold chunk %016x needs a disk with space on a "
+        "server and in a rack that its stripe allows",
+        work_name, rate * 100, chunk_id);
+  }
   return absl::StrFormat("its copies are queued or running, at a %s rate of %g%%", work_name,
                          rate * 100);
 }

@@ -49,7 +49,7 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       scrubber_(context_, checker_, budget_, repair_queue_),
       repair_queue_(context_.GetCatalog(), budget_),
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_, &stripe_spreads_),
-      tracker_(context_, repair_queue_, stripe_spreads_,
+      tracker_(context_, repair_queue_, stripe_spreads_, stripe_spreads_,
                {.on_chunk_changed = std::bind_front(&LeaderTerm::ExamineChunk, this),
                 .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
                 .on_chunk_verified =
@@ -212,9 +212,10 @@ Task<> LeaderTerm::PublishMetrics() {
 
 void LeaderTerm::ExamineChunk(ChunkId chunk_id) {
   seal_confirmer_.ExamineChunk(chunk_id);
+  const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+  chunk_classes_.has_changed_single_copy |= record != nullptr && record->is_single_copy;
   stripe_spreads_.RecordChunkChange(
-      chunk_id, /*has_running_task=*/context_.GetChunks().FindChunk(chunk_id) != nullptr &&
-                    !tracker_.IsChunkOrdinary(chunk_id));
+      chunk_id, /*has_running_task=*/record != nullptr && !tracker_.IsChunkOrdinary(chunk_id));
 }
 
 void LeaderTerm::ExamineDisk(DiskIndex disk) {

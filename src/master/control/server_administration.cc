@@ -213,7 +213,8 @@ Task<absl::Status> AddUnlistedReplicas(LeaderContext& context, const RedundancyT
     if (!context.GetState().GetPendingDeletions(disk).contains(chunk_id)) continue;
     add_replica([&] {
       return absl::StrFormat(
-          "the unlisted replica of chunk %016x is kept until three others have been verified",
+          "the unlisted replica of chunk %016x is kept until three others have been verified, or "
+          "one of a complete and spread cold stripe",
           chunk_id);
     });
   }

@@ -43,17 +43,19 @@ Task<> ColdEncoder::RunSurveys() {
   uint64_t rule_version = 0;
   TimePoint start_time = TimePoint::min();
   TimePoint due_time = TimePoint::min();
+  TimePoint earliest_time = TimePoint::min();
   bool had_outage = false;
   uint64_t zone_version = 0;
   while (co_await context_.Sleep(kPollInterval)) {
-    // Rebuilds may have crowded their stripes.
+    // Each of these can change the spread of a stripe, or make room for its members.
     const bool has_outage = !term_.GetTracker().GetStripeOutages().GetMargins().empty();
-    if (std::exchange(had_outage, has_outage) && !has_outage) due_time = TimePoint::min();
-    // A changed rack or zone can do that too, and a new one can make room.
     const uint64_t latest_zone_version = context_.GetCatalog().GetZoneVersion();
-    if (std::exchange(zone_version, latest_zone_version) != latest_zone_version) {
-      due_time = TimePoint::min();
+    if ((had_outage && !has_outage) || zone_version != latest_zone_version ||
+        classes_.has_changed_single_copy) {
+      due_time = std::min(due_time, earliest_time);
     }
+    had_outage = has_outage;
+    zone_version = latest_zone_version;
     const uint64_t latest_version = state_.GetStorageRuleVersion();
     if (latest_version == 0 || (latest_version == rule_version && context_.GetTime() < due_time &&
                                 classes_.request_time <= start_time)) {
@@ -63,13 +65,16 @@ Task<> ColdEncoder::RunSurveys() {
     if (!context_.AllowsChanges()) continue;
     rule_version = latest_version;
     start_time = context_.GetTime();
+    classes_.has_changed_single_copy = false;
     ClassSurveyor surveyor(term_, state_, settings_);
     ClassSurvey survey = co_await surveyor.RunSurvey(code);
     if (survey.has_chunks_to_encode || !survey.sparse_stripes.empty()) survey_ = std::move(survey);
-    const Duration interval = HasPendingWork(classes_.status)
-                                  ? std::min(kBusySurveyInterval, settings_.parity_interval)
-                                  : settings_.parity_interval;
-    due_time = context_.GetTime() + std::max(interval, context_.GetTime() - start_time);
+    const TimePoint now = context_.GetTime();
+    earliest_time =
+        now + std::max(std::min(kBusySurveyInterval, settings_.parity_interval), now - start_time);
+    due_time = HasPendingWork(classes_.status)
+                   ? earliest_time
+                   : std::max(earliest_time, now + settings_.parity_interval);
   }
 }
 

@@ -135,12 +135,18 @@ TEST_F(CopyReductionTest, BackupKeepsMembersThatLeaveItsStripeAndArePurged) {
   ASSERT_OK(SetRule("/data"));
   ASSERT_TRUE(WaitForConversion());
   ASSERT_EQ(GetColdStripe().chunk_ids.size(), kMemberCount);
+  const ChunkId held_parity_id = GetColdStripe().chunk_ids.back();
   CreateBackup();
   ASSERT_OK(client_.RunTask(client_.core->Rename("/data/other", "/other")));
   ASSERT_TRUE(WaitUntil([&] { return GetColdStripe().chunk_ids.size() < kMemberCount; }));
   ASSERT_OK(Purge("/other"));
   GetWorld().RunFor(1min);
-  CutPower(ListMemberServers(2));
+  // One of the servers has a parity member that only the backup needs.
+  Nodes lost_nodes = ListHolders(held_parity_id);
+  lost_nodes.push_back(ListMemberServers(1).front());
+  CutPower(lost_nodes);
+  EXPECT_TRUE(
+      WaitForStatus([](const auto& status) { return status.chunks().lost_for_backup() > 0; }));
   RestoreBackup();
   ASSERT_OK(AcceptRestore());
   GetWorld().RunFor(30s);

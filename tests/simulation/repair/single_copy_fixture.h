@@ -104,8 +104,8 @@ class SingleCopyTest : public ColdTest {
     FetchStatus();
   }
 
-  void FillDisks() {
-    for (const ServerNode* node : SelectNodes()) {
+  void FillDisks(const Nodes& nodes) {
+    for (const ServerNode* node : nodes) {
       SimulatedDisk& disk = *node->disks.front();
       disk.GetConditions().capacity_bytes = kFullDiskBytes;
       disk.GetConditions().foreign_bytes = kFullDiskBytes * 97 / 100 - disk.GetUsedBytes();

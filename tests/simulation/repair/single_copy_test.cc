@@ -134,6 +134,36 @@ TEST_F(SingleCopyTest, DrainCopiesWithoutDecodingAndKeepsTheSpreadAcrossAFailove
   ExpectFullRedundancy();
 }
 
+TEST_F(SingleCopyTest, DrainWaitsForSpaceWithinTheLimitsOfTheCode) {
+  StartColdCluster();
+  // The only writable rack has two members already.
+  std::vector<std::string> prefixes;
+  for (size_t rack = 0; rack < options_.rack_count; ++rack) {
+    const std::string prefix = absl::StrFormat("chunkserver%d-", rack);
+    if (ListReplicas(SelectNodes(prefix)).size() == 2) prefixes.push_back(prefix);
+  }
+  Nodes full_nodes = SelectNodes();
+  std::erase_if(full_nodes, [&](auto* node) { return node->GetName().starts_with(prefixes[0]); });
+  const std::string rack = SelectNodes(prefixes[1]).front()->host->GetRack();
+  // The disks fill while the copies are queued.
+  const auto set_rate = [&](double rate) {
+    return Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(rate);
+    });
+  };
+  ASSERT_OK(set_rate(0));
+  ASSERT_OK(Drain(rack));
+  GetWorld().RunFor(1s);
+  FillDisks(full_nodes);
+  ASSERT_OK(set_rate(1));
+  GetWorld().RunFor(1min);
+  EXPECT_OK(CheckSpread());
+  EXPECT_EQ(Drain(rack)->remaining_replicas(), 2U);
+  for (ServerNode* node : full_nodes) node->disks.front()->GetConditions().foreign_bytes = 0;
+  EXPECT_TRUE(WaitUntil([&] { return Drain(rack)->remaining_replicas() == 0; }));
+  EXPECT_OK(CheckSpread());
+}
+
 TEST_F(SingleCopyTest, ZoneAndTwoMoreServersLoseNothing) {
   options_.rack_count = 15;
   options_.chunkservers_per_rack = 2;
@@ -159,7 +189,7 @@ TEST_F(SingleCopyTest, ZoneAndTwoMoreServersLoseNothing) {
 
 TEST_F(SingleCopyTest, FullClusterPostponesRestorationAndRebuildsUrgentStripesInTheReserve) {
   StartColdCluster();
-  FillDisks();
+  FillDisks(SelectNodes());
   ASSERT_OK(SetRule("/data", ""));
   EXPECT_TRUE(WaitForColdStatus(
       [](const auto& cold) { return cold.restoration_wait_reason() == "free space"; }));

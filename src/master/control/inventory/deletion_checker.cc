@@ -44,11 +44,11 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
     return std::nullopt;
   }
   if (IsChunkAtRisk(chunk_id)) return kMissingRedundancy;
-  // A drain or a full disk may have to free the space for the move that restores the spread.
-  if (IsColdStripeAtRisk(chunk_id,
-                         /*requires_spread=*/kind == RemovalKind::kFile && !IsNearlyFull(disk))) {
-    return kMissingRedundancy;
-  }
+  // A dead disk adds nothing to the spread, and a full one may have to make room for its moves.
+  const ServerTable& servers = state.GetServers();
+  const bool requires_spread =
+      servers.IsDiskAvailable(disk) && (servers.GetDisk(disk).is_draining || !IsNearlyFull(disk));
+  if (IsColdStripeAtRisk(chunk_id, requires_spread)) return kMissingRedundancy;
   if (!IsChunkVerified(disk, chunk_id, deletion)) return kVerification;
   return std::nullopt;
 }

@@ -45,6 +45,8 @@ struct RepairRequest {
   DiskList kept_disks;
   // Used if it is writable.
   std::optional<DiskIndex> preferred_destination;
+  // The copy waits if it is not, because another disk could weaken the chunk's cold stripe.
+  bool requires_preferred_destination = false;
   // Used only if there is no other, and its rack only if there is no other rack.
   std::optional<DiskIndex> avoided_destination;
   // With `avoided_destination`, it selects the order of the other destinations.

@@ -1,6 +1,7 @@
 #include "master/control/repair/redundancy_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/cluster_status.h"
 
@@ -19,6 +20,10 @@ constexpr size_t kMaxQueuedChunkCount = 4'000'000;
 // The replicas of a disk with more bad ones are spread over its substitutes, which is faster than
 // writing them all to that disk.
 constexpr size_t kMaxInPlaceBacklog = 256;
+
+// The destinations of waiting single copies are revised this often, which takes a walk.
+constexpr Duration kPlacementInterval = 10s;
+constexpr Duration kPlacementIntervalPerChunk = 100us;
 
 // Of the size of a replica file to the length of its chunk.
 constexpr uint32_t kMostlyPaddingRatio = 4;
@@ -45,9 +50,11 @@ bool HasReplicaOnDeadServer(const ReplicaList& replicas, const ServerTable& serv
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
+                                     DestinationAdvisor& destination_advisor,
                                      SingleCopyAdvisor& advisor, Callbacks callbacks)
     : context_(context),
       queue_(queue),
+      destination_advisor_(destination_advisor),
       advisor_(advisor),
       callbacks_(std::move(callbacks)),
       change_(context.runtime),
@@ -228,6 +235,9 @@ void RedundancyTracker::AssessChunks() {
     const DiskIndex disk = overflowed_disks_.extract(overflowed_disks_.begin()).value();
     scanner_.ForceWalk(disk);
   }
+  if (!scanner_.HasWork() && context_.GetTime() >= placement_time_) {
+    for (const DiskIndex disk : std::exchange(vacated_disks_, {})) scanner_.ForceWalk(disk);
+  }
   scanner_.AdvanceWalks(kChunksPerStep - count);
 }
 
@@ -254,13 +264,38 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
     assessment.request->preferred_destination.reset();
   }
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
-  if (std::optional<RepairRequest>& request = assessment.request;
-      record->is_single_copy && request && request->priority != RepairPriority::kTrim &&
-      !request->preferred_destination && !is_waiting && !busy_chunk_ids_.contains(chunk_id)) {
-    request->preferred_destination = advisor_.ReserveDestination(chunk_id, request->sources.front(),
-                                                                 request->avoided_destination);
+  if (record->is_single_copy && assessment.request && !is_waiting &&
+      !busy_chunk_ids_.contains(chunk_id)) {
+    PlaceSingleCopy(chunk_id, assessment.request);
   }
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
+}
+
+void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRequest>& request) {
+  if (request->priority == RepairPriority::kTrim) return;
+  const DiskIndex source = request->sources.front();
+  std::optional<DiskIndex>& destination = request->preferred_destination;
+  if (!destination) {
+    destination = advisor_.ReserveDestination(chunk_id, source, request->avoided_destination);
+  }
+  if (request->priority != RepairPriority::kDrain &&
+      request->priority != RepairPriority::kRebalance) {
+    return;
+  }
+  if (vacated_disks_.empty()) {
+    placement_time_ = context_.GetTime() + kPlacementInterval +
+                      kPlacementIntervalPerChunk * queue_.GetChunkCount();
+  }
+  vacated_disks_.insert(source);
+  request->requires_preferred_destination = true;
+  if (destination && context_.GetCatalog().GetDisk(*destination).IsWritable() &&
+      destination_advisor_.FindConflicts(chunk_id, {}, {source, *destination}) !=
+          DiskList{*destination}) {
+    return;
+  }
+  // Replaces the reservation, because the chunk stays on its disk.
+  destination_advisor_.RecordCopy(chunk_id, source);
+  request.reset();
 }
 
 Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record,
@@ -282,8 +317,11 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
   }
   if (is_referenced || (!is_lost && !record.is_single_copy)) return redundancy;
   // Such a chunk is only held for an older state of the masters, and no file has lost data.
-  if (is_lost && context_.GetChunks().GetOwner(chunk_id) != kStripeOwner)
+  // The single copies of that state depend even on the parity of their stripe.
+  if (is_lost &&
+      (record.is_single_copy || context_.GetChunks().GetOwner(chunk_id) != kStripeOwner)) {
     unreferenced_lost_chunk_ids_.insert(chunk_id);
+  }
   return Redundancy::kFull;
 }
 

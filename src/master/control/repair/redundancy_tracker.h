@@ -31,7 +31,8 @@ class RedundancyTracker {
     std::function<void(ChunkId)> on_chunk_verified;
   };
 
-  RedundancyTracker(LeaderContext& context, RepairQueue& queue, SingleCopyAdvisor& advisor,
+  RedundancyTracker(LeaderContext& context, RepairQueue& queue,
+                    DestinationAdvisor& destination_advisor, SingleCopyAdvisor& advisor,
                     Callbacks callbacks);
 
   // Requires that the disk catalog covers every disk with replicas.
@@ -93,11 +94,15 @@ class RedundancyTracker {
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
   // Returns zero without a cold stripe. As for three copies, a suspect disk makes nothing urgent.
   int ComputeColdMargin(ChunkId chunk_id) const;
+  // Chooses the destination of a copy of a chunk with the copy count one. Clears a request that is
+  // no repair and has none that keeps the spread.
+  void PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRequest>& request);
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
 
   LeaderContext& context_;
   RepairQueue& queue_;
+  DestinationAdvisor& destination_advisor_;
   SingleCopyAdvisor& advisor_;
   const Callbacks callbacks_;
   ConditionVariable change_;
@@ -109,6 +114,9 @@ class RedundancyTracker {
 
   // Disks whose chunks did not fit into the queue.
   absl::btree_set<DiskIndex> overflowed_disks_;
+  // Disks with single copies that are to move, whose destinations are chosen again at this time.
+  absl::btree_set<DiskIndex> vacated_disks_;
+  TimePoint placement_time_ = TimePoint::min();
   std::deque<ChunkId> changed_chunk_ids_;
 
   absl::btree_set<ChunkId> lost_chunk_ids_;

@@ -303,6 +303,10 @@ bool RepairScheduler::RefreshDestinations(RepairGroup& group) const {
       request.sources, [&](DiskIndex disk) { return catalog_.GetDisk(disk).IsReadable(); });
   if (reachable_count < (request.needs_all_sources ? std::ssize(request.sources) : 1)) return false;
   if (request.priority == RepairPriority::kTrim) return true;
+  if (request.requires_preferred_destination &&
+      !catalog_.GetDisk(request.preferred_destination.value()).IsWritable()) {
+    return false;
+  }
 
   DiskList& candidates = group.candidate_destinations;
   if (std::exchange(group.catalog_version, catalog_.GetVersion()) != catalog_.GetVersion()) {
