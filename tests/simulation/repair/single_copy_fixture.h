@@ -97,6 +97,12 @@ class SingleCopyTest : public ColdTest {
     EXPECT_TRUE(WaitUntil([&] { return CheckSpread().ok(); })) << CheckSpread();
   }
 
+  void SetRebalanceRate(double rate) {
+    ASSERT_OK(Administer([&](auto& request) {
+      request.mutable_update_background_policy()->set_rebalance_rate(rate);
+    }));
+  }
+
   void RestartLeader() {
     const Nodes leader = {cluster_->FindLeader()};
     CutPower(leader);

@@ -146,21 +146,39 @@ TEST_F(SingleCopyTest, DrainWaitsForSpaceWithinTheLimitsOfTheCode) {
   std::erase_if(full_nodes, [&](auto* node) { return node->GetName().starts_with(prefixes[0]); });
   const std::string rack = SelectNodes(prefixes[1]).front()->host->GetRack();
   // The disks fill while the copies are queued.
-  const auto set_rate = [&](double rate) {
-    return Administer([&](auto& request) {
-      request.mutable_update_background_policy()->set_rebalance_rate(rate);
-    });
-  };
-  ASSERT_OK(set_rate(0));
+  SetRebalanceRate(0);
   ASSERT_OK(Drain(rack));
   GetWorld().RunFor(1s);
   FillDisks(full_nodes);
-  ASSERT_OK(set_rate(1));
+  SetRebalanceRate(1);
   GetWorld().RunFor(1min);
   EXPECT_OK(CheckSpread());
   EXPECT_EQ(Drain(rack)->remaining_replicas(), 2U);
   for (ServerNode* node : full_nodes) node->disks.front()->GetConditions().foreign_bytes = 0;
   EXPECT_TRUE(WaitUntil([&] { return Drain(rack)->remaining_replicas() == 0; }));
+  EXPECT_OK(CheckSpread());
+}
+
+TEST_F(SingleCopyTest, CancelledDrainReleasesItsDestinations) {
+  StartColdCluster();
+  // The stripe has only two free positions.
+  std::vector<std::string> racks;
+  for (const ServerNode* node : ListMemberServers(kMemberCount)) {
+    if (std::ranges::count(racks, node->host->GetRack()) == 0)
+      racks.push_back(node->host->GetRack());
+  }
+  SetRebalanceRate(0);
+  for (size_t index = 1; index < racks.size(); ++index) {
+    ASSERT_OK(Drain(racks[index]));
+    GetWorld().RunFor(1s);
+    proto::DrainRequest request;
+    request.set_target(racks[index]);
+    request.set_is_cancellation(true);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+    GetWorld().RunFor(1s);
+  }
+  SetRebalanceRate(1);
+  EXPECT_TRUE(WaitUntil([&] { return Drain(racks.front())->remaining_replicas() == 0; }));
   EXPECT_OK(CheckSpread());
 }
 
@@ -204,8 +222,7 @@ TEST_F(SingleCopyTest, FullClusterPostponesRestorationAndRebuildsUrgentStripesIn
 TEST_F(SingleCopyTest, RestorationIsNeverReportedAsDegradedAndContinuesAfterAFailover) {
   UseSlowLinks();
   StartColdCluster(2);
-  ASSERT_OK(Administer(
-      [](auto& request) { request.mutable_update_background_policy()->set_rebalance_rate(0); }));
+  SetRebalanceRate(0);
   ASSERT_OK(SetRule("/data", ""));
   ASSERT_TRUE(WaitUntil([&] { return CountSingleCopies() == 0; }));
   RestartLeader();
@@ -215,8 +232,7 @@ TEST_F(SingleCopyTest, RestorationIsNeverReportedAsDegradedAndContinuesAfterAFai
   GetWorld().RunFor(10s);
   EXPECT_EQ(CountDataFiles(), 2 * kDataCount);
   EXPECT_TRUE(CheckFile(/*verify_data=*/true).under_replicated_ranges.empty());
-  ASSERT_OK(Administer(
-      [](auto& request) { request.mutable_update_background_policy()->set_rebalance_rate(1); }));
+  SetRebalanceRate(1);
   EXPECT_TRUE(WaitForStatus([&](const auto& status) {
     EXPECT_EQ(status.chunks().under_replicated(), 0U);
     return GetState().GetStripes().GetCommittedColdCount() == 0;
