@@ -303,9 +303,14 @@ void ClassSurveyor::RequestMoves(const Stripe& stripe) {
     members.emplace_back(chunk_id, ListGoodDisks(context_, chunk_id));
     if (members.back().second.empty()) return;
   }
+  const auto is_movable = [&](ChunkId chunk_id) {
+    return tracker.IsChunkOrdinary(chunk_id) ||
+           (context_.GetChunks().FindChunk(chunk_id)->is_single_copy &&
+            !tracker.FindPriority(chunk_id));
+  };
   // The members that are left without a position should be those that can move.
   const auto movable_members = std::ranges::partition(
-      members, [&](const auto& member) { return !tracker.IsChunkOrdinary(member.first); });
+      members, [&](const auto& member) { return !is_movable(member.first); });
   std::ranges::sort(movable_members, {}, [](const auto& member) {
     return std::pair(member.second.size(), member.first);
   });
@@ -318,7 +323,7 @@ void ClassSurveyor::RequestMoves(const Stripe& stripe) {
     return;
   }
   for (const auto& [chunk_id, disks] : members) {
-    if (!tracker.IsChunkOrdinary(chunk_id)) continue;
+    if (!is_movable(chunk_id)) continue;
     // Returns the replica that one on `destination` can replace without a loss of racks or zones.
     const auto find_source = [&](DiskIndex destination) {
       return std::ranges::find_if(disks, [&](DiskIndex source) {

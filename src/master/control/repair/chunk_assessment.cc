@@ -143,7 +143,11 @@ class Assessor {
     if (!HasAllCopies(kept_disks)) {
       return PlanCopy(RepairPriority::kDrain, kept_disks);
     }
-    if (policy_.HasSurplus(replicas_.size())) return PlanTrim();
+    if (policy_.HasSurplus(replicas_.size())) {
+      // The spread of a cold stripe cannot wait until a dead replica of a rebuilt member expires.
+      std::optional<RepairRequest> trim = PlanTrim();
+      if (trim || policy_.GetCopyCount() > 1 || kept_disks.size() > 1) return trim;
+    }
     return move_ ? PlanMove(kept_disks) : std::nullopt;
   }
 

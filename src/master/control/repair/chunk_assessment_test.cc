@@ -47,6 +47,15 @@ TEST_F(ChunkAssessmentTest, ChunkWithOneCopyIsCopiedOnlyByADrain) {
   EXPECT_EQ(Assess({{0}}).redundancy, Redundancy::kLost);
 }
 
+TEST_F(ChunkAssessmentTest, RebuiltSingleCopyMovesBeforeItsDeadReplicaExpires) {
+  policy_ = RedundancyPolicy(1, kMinSafeMargin);
+  SetCondition(0, DiskCondition::kDead);
+  move_ = {.source = 1, .destination = 2};
+  EXPECT_EQ(Assess({{0}, {1}}).request->preferred_destination, 2U);
+  EXPECT_THAT(Assess({{0}, {1}, {2}}).request->trimmed_disks, ElementsAre(1));
+  EXPECT_FALSE(Assess({{0}, {2}}).request);
+}
+
 TEST_F(ChunkAssessmentTest, MarginOfColdStripeDecidesTheUrgency) {
   disks_[3].is_draining = disks_[3].is_evacuated = true;
   policy_ = RedundancyPolicy(1, kMinSafeMargin);
