@@ -49,7 +49,7 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
       scrubber_(context_, checker_, budget_, repair_queue_),
       repair_queue_(context_.GetCatalog(), budget_),
       scheduler_(context_.GetCatalog(), placement_, repair_queue_, budget_, &stripe_spreads_),
-      tracker_(context_, repair_queue_, stripe_spreads_, stripe_spreads_,
+      tracker_(context_, repair_queue_, stripe_spreads_,
                {.on_chunk_changed = std::bind_front(&LeaderTerm::ExamineChunk, this),
                 .on_chunk_queued = std::bind_front(&RepairDispatcher::RequestPass, &dispatcher_),
                 .on_chunk_verified =

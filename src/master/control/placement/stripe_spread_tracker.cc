@@ -17,6 +17,7 @@ constexpr size_t kStripesPerSlice = 8 * kStripesPerStep;
 constexpr size_t kWeakStripesPerRound = 256;
 // The single copies of one disk go to about this many others, so that they share repair groups.
 constexpr size_t kDestinationsPerSource = 32;
+constexpr size_t kMaxSpacedDiskCount = 256;
 
 }  // namespace
 
@@ -83,11 +84,14 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
   const uint64_t first_key = HashReplica(chunk_id, 0);
   std::optional<DiskIndex> best_disk;
   std::tuple<ColdExcess, bool> best_cost;
-  // The samples are followed by all disks, in case that few are allowed.
-  for (size_t count = 0; !disks.empty() && count < kDestinationsPerSource + disks.size(); ++count) {
+  // In case that few disks are allowed, evenly spaced ones follow, which in a small cluster are
+  // all.
+  const size_t spaced_count = std::min(disks.size(), kMaxSpacedDiskCount);
+  const uint64_t first_index = context_.runtime.GetRandomBelow(disks.size() + 1);
+  for (size_t count = 0; !disks.empty() && count < kDestinationsPerSource + spaced_count; ++count) {
     const uint64_t index = count < kDestinationsPerSource
                                ? HashReplica(source, (first_key + count) % kDestinationsPerSource)
-                               : HashReplica(source, 0) + count;
+                               : first_index + count * disks.size() / spaced_count;
     const DiskIndex disk = disks[index % disks.size()];
     const std::tuple cost(occupancy.ComputeExcess(disk),
                           disk == avoided_disk || catalog.GetDisk(disk).is_slow);
@@ -98,6 +102,12 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
   }
   if (best_disk) RecordCopy(chunk_id, *best_disk);
   return best_disk;
+}
+
+bool StripeSpreadTracker::WeakensSpread(ChunkId chunk_id, DiskIndex source,
+                                        DiskIndex destination) const {
+  const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
+  return occupancy.ComputeExcess(destination) > occupancy.ComputeExcess(source);
 }
 
 void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const {

@@ -33,6 +33,8 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
 
   std::optional<DiskIndex> ReserveDestination(ChunkId chunk_id, DiskIndex source,
                                               std::optional<DiskIndex> avoided_disk) override;
+  void ReleaseDestination(ChunkId chunk_id) override { copy_destinations_.erase(chunk_id); }
+  bool WeakensSpread(ChunkId chunk_id, DiskIndex source, DiskIndex destination) const override;
   void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const override;
 
   // The reference is valid until the next change of the disk catalog.

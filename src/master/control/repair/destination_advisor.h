@@ -30,6 +30,12 @@ class SingleCopyAdvisor {
   virtual std::optional<DiskIndex> ReserveDestination(ChunkId chunk_id, DiskIndex source,
                                                       std::optional<DiskIndex> avoided_disk) = 0;
 
+  // The chunk is no longer to be copied. Ignores one without a reserved or recorded destination.
+  virtual void ReleaseDestination(ChunkId chunk_id) = 0;
+
+  // True if the chunk would exceed the limits of its stripe further on `destination`.
+  virtual bool WeakensSpread(ChunkId chunk_id, DiskIndex source, DiskIndex destination) const = 0;
+
   // Moves the replica that gives the stripe its best spread to the front.
   virtual void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const = 0;
 };

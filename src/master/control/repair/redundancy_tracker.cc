@@ -50,11 +50,9 @@ bool HasReplicaOnDeadServer(const ReplicaList& replicas, const ServerTable& serv
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
-                                     DestinationAdvisor& destination_advisor,
                                      SingleCopyAdvisor& advisor, Callbacks callbacks)
     : context_(context),
       queue_(queue),
-      destination_advisor_(destination_advisor),
       advisor_(advisor),
       callbacks_(std::move(callbacks)),
       change_(context.runtime),
@@ -264,9 +262,12 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
     assessment.request->preferred_destination.reset();
   }
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
-  if (record->is_single_copy && assessment.request && !is_waiting &&
-      !busy_chunk_ids_.contains(chunk_id)) {
-    PlaceSingleCopy(chunk_id, assessment.request);
+  if (record->is_single_copy && !busy_chunk_ids_.contains(chunk_id)) {
+    if (assessment.request && !is_waiting) PlaceSingleCopy(chunk_id, assessment.request);
+    // The rebuilder owns the destination of an absent chunk.
+    if (!assessment.request && assessment.redundancy < Redundancy::kNoLiveRack) {
+      advisor_.ReleaseDestination(chunk_id);
+    }
   }
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
 }
@@ -289,12 +290,9 @@ void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRe
   vacated_disks_.insert(source);
   request->requires_preferred_destination = true;
   if (destination && context_.GetCatalog().GetDisk(*destination).IsWritable() &&
-      destination_advisor_.FindConflicts(chunk_id, {}, {source, *destination}) !=
-          DiskList{*destination}) {
+      !advisor_.WeakensSpread(chunk_id, source, *destination)) {
     return;
   }
-  // Replaces the reservation, because the chunk stays on its disk.
-  destination_advisor_.RecordCopy(chunk_id, source);
   request.reset();
 }
 

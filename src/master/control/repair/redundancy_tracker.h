@@ -31,8 +31,7 @@ class RedundancyTracker {
     std::function<void(ChunkId)> on_chunk_verified;
   };
 
-  RedundancyTracker(LeaderContext& context, RepairQueue& queue,
-                    DestinationAdvisor& destination_advisor, SingleCopyAdvisor& advisor,
+  RedundancyTracker(LeaderContext& context, RepairQueue& queue, SingleCopyAdvisor& advisor,
                     Callbacks callbacks);
 
   // Requires that the disk catalog covers every disk with replicas.
@@ -102,7 +101,6 @@ class RedundancyTracker {
 
   LeaderContext& context_;
   RepairQueue& queue_;
-  DestinationAdvisor& destination_advisor_;
   SingleCopyAdvisor& advisor_;
   const Callbacks callbacks_;
   ConditionVariable change_;
