@@ -53,6 +53,7 @@ current product.
 - [Extents in shared segments, and the cost of a stat](extent-segments.md)
 - [The memory of a small file](small-inodes.md)
 - [Keys that cannot destroy data, and read-only snapshots](restricted-keys.md)
+- [Queries on several cores, and `fsck`](query-threads.md)
 - [Tree snapshots and recursive deletes without stalls](tree-snapshots.md)
 - [Keeping one team from exhausting the masters](metadata-budget.md)
 - [Compaction as a client of the write path](compaction.md)
@@ -63,6 +64,10 @@ current product.
 - [Deciding when a replica stops counting](chunkserver-state.md)
 - [How the log stores stripes](stripe-table.md)
 - [Parity above the three copies](parity.md)
+- [Reading many stripes from spinning disks](stripe-read-ahead.md)
+- [Planning the cold class](cold-class.md)
+- [Dropping and restoring copies](single-copies.md)
+- [Degraded reads and rebuilds of cold chunks](cold-data-path.md)
 - [Zones, and one redundancy policy](zones.md)
 - [Placement of stripes, and active copysets](stripe-placement.md)
 - [Copysets without stored state](placement.md)
@@ -80,6 +85,8 @@ current product.
 - [Replica format](replica-format.md)
 - [Refusing an overload that many clients cause together](request-admission.md)
 - [A block cache, and temporary copies of popular files](popular-files.md)
+- [Dense servers](dense-servers.md)
+- [The cost of the file system's journal](file-system-journal.md)
 - [Chain against client fan-out, and the frame size](replication-topology.md)
 - [Disk interface: threads, direct I/O and preallocation](disk-interface.md)
 - [Finding damage that no read reports](disk-health.md)
@@ -121,6 +128,8 @@ current product.
 - [Mount: threads, upcalls and round trips](mount-request-path.md)
 - [Mount: `sendfile`, `splice` and the page cache](mount-page-cache.md)
 - [Mount: asynchronous I/O](mount-asynchronous-io.md)
+- [Mount: round trips for each small file](mount-round-trips.md)
+- [Throughput of the mount and the S3 gateway](gateway-throughput.md)
 - [Mount: read delegations](mount-delegations.md)
 - [Mount: answers that Linux gives alone](mount-kernel-limits.md)
 - [Mount: `..` after a remote move](mount-parent-traversal.md)
@@ -133,6 +142,7 @@ current product.
 - [Buffers on huge pages](buffer-pool.md)
 - [Socket copies on the loop or on threads](socket-threads.md)
 - [Connection threads and connection setup](connection-threads.md)
+- [TLS records outside OpenSSL](tls-records.md)
 
 ## Operations
 
