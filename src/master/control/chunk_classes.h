@@ -56,6 +56,8 @@ class ChunkClasses {
   proto::ColdStatus status;
   // The start of the survey from which its counts are.
   std::optional<TimePoint> survey_time;
+  // DiskCatalog::GetZoneVersion() at that start, unless a cold stripe might not survive a zone.
+  std::optional<uint64_t> spread_zone_version;
   // Of the latest GetClusterStatusRequest.starts_encoding.
   TimePoint request_time = TimePoint::min();
   // A replica of a chunk with one copy has changed since the start of the latest survey.

@@ -148,7 +148,11 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
     }
   }
   if (context_.GetCatalog().GetZoneCount() > 0) {
-    status.set_is_spread_over_zones(rebalancer_.GetZoneSpreader().IsSpreadComplete());
+    const bool are_stripes_spread =
+        context_.GetState().GetStripes().GetCommittedColdCount() == 0 ||
+        chunk_classes_.spread_zone_version == context_.GetCatalog().GetZoneVersion();
+    status.set_is_spread_over_zones(are_stripes_spread &&
+                                    rebalancer_.GetZoneSpreader().IsSpreadComplete());
   }
 
   proto::ClusterStatus::Repair& repair = *status.mutable_repair();

@@ -60,6 +60,7 @@ bool OccupiesColdStripe(LeaderTerm& term, ChunkId chunk_id) {
 
 Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
   code_ = code;
+  const uint64_t zone_version = context_.GetCatalog().GetZoneVersion();
   const TimePoint start_time = context_.GetTime();
   co_await ScanFiles();
   if (context_.IsActive()) ForgetRegroupedChunks();
@@ -86,6 +87,8 @@ Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
   status.set_crowded_stripes(status_.crowded_stripes());
   status.set_stripes_to_spread(status_.stripes_to_spread());
   classes_.survey_time = start_time;
+  const bool is_spread = !has_stripe_without_zones_ && status_.crowded_stripes() == 0;
+  classes_.spread_zone_version = is_spread ? std::optional(zone_version) : std::nullopt;
   co_return std::move(survey_);
 }
 
@@ -144,6 +147,7 @@ Task<> ClassSurveyor::ExamineStripes() {
       const auto entry = shard.upper_bound(cursor);
       if (entry == shard.end()) break;
       cursor = entry->first;
+      has_stripe_without_zones_ |= PredatesZones(entry->second);
       if (entry->second.IsPending()) continue;
       entry->second.IsCold() ? ExamineColdStripe(entry->second)
                              : ExamineStandardStripe(entry->second);
@@ -239,7 +243,7 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
     }
     return;
   }
-  if (is_undecodable) {
+  if (is_undecodable || (!code_ && PredatesZones(stripe))) {
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
     return;
   }
@@ -257,8 +261,7 @@ void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, Te
                          static_cast<double>(wasted_bytes) / static_cast<double>(stored_bytes),
                          wasted_bytes, occupied_count < stripe.GetDataChunkIds().size()};
   TeamSpace& space = team_spaces_[team_id];
-  const bool predates_zones = stripe.max_members_per_zone == 0 && code_->max_members_per_zone != 0;
-  if (!topology_.FitsStripe(stripe) || predates_zones ||
+  if (!topology_.FitsStripe(stripe) || PredatesZones(stripe) ||
       GetVacancyAge(context_, stripe) >= kReplacementAge) {
     sparse.has_vacancy = true;
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);

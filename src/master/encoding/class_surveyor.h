@@ -85,6 +85,9 @@ class ClassSurveyor {
   void ForgetRegroupedChunks();
   Task<> CountChunks();
   Task<> ExamineStripes();
+  bool PredatesZones(const Stripe& stripe) const {
+    return stripe.IsCold() && stripe.max_members_per_zone == 0 && topology_.HasZones();
+  }
   void ExamineStandardStripe(const Stripe& stripe);
   void ExamineColdStripe(const Stripe& stripe);
   // Records the members that are left, and returns true, if too few are for decoding.
@@ -110,6 +113,7 @@ class ClassSurveyor {
   absl::btree_set<ChunkId> endangered_chunk_ids_;
   // The chunks that have lost their parity through this survey.
   size_t released_chunk_count_ = 0;
+  bool has_stripe_without_zones_ = false;
 };
 
 }  // namespace rackfs

@@ -187,6 +187,32 @@ TEST_F(ColdEncodingTest, KeepsTheLimitOfAZone) {
   EXPECT_TRUE(WaitForLayouts());
 }
 
+TEST_F(ColdEncodingTest, IsSpreadOverLaterZonesOnlyAfterANewEncoding) {
+  StartCluster(12);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStatus([](const auto& cold) { return cold.cold_bytes() == 12 * kMiB; }));
+  const auto name_zones = [&](int zone_count) {
+    CutPower(SelectNodes());
+    for (ServerNode* node : SelectNodes()) {
+      node->zone = absl::StrCat("zone", (node->host->GetRack().back() - '0') % zone_count);
+    }
+    StartNodes(SelectNodes());
+    GetWorld().RunFor(5s);
+  };
+  const auto is_spread = [](const auto& status) { return status.is_spread_over_zones(); };
+  name_zones(2);
+  EXPECT_FALSE(WaitForStatus(is_spread, 1min));
+  EXPECT_EQ(FetchStatus().cold().stripes_to_replace(), 1U);
+
+  name_zones(5);
+  ASSERT_TRUE(WaitForStatus(is_spread, 10min));
+  CutPower(SelectNodes("chunkserver0-"));
+  CutPower(SelectNodes("chunkserver5-"));
+  ExpectContent();
+  ASSERT_TRUE(WaitForColdStripes());
+  EXPECT_EQ(FindColdStripe(ListChunkIds().front())->max_members_per_zone, 4);
+}
+
 TEST_F(ColdEncodingTest, DrainMustLeaveRoomForTheStripes) {
   StartCluster(12);
   ASSERT_OK(SetRule("/data"));
