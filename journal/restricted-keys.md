@@ -32,7 +32,8 @@ Queries have no logged time. The leader therefore revokes an expired key with th
 ## Read-only snapshots
 
 A lock on every file would not stop new entries, and the lazy copy would have to carry it. The team instead has a table of its read-only directories, which a write looks up for each ancestor. A team
-without one pays nothing. The existing propagation of retention dates protects the ancestors.
+without one pays nothing. At first the propagation of retention dates protected the ancestors. They keep such a date, so after the administrator had removed a snapshot, nobody could remove its
+empty parent or the team. The ancestors now get a date that has passed, and the removal of a directory with any date searches the table.
 
 ### The charge
 
@@ -51,5 +52,8 @@ removing the oldest does not lower the charge for bytes that stay.
 An expired snapshot keeps its charge until its size changes or it moves. Charging it in full at the expiry would put a team over its quota until its cleanup job runs.
 
 The first draft let a team store 4,096 times its quota: a write in place adds no size and is always allowed, and each snapshot keeps what it replaces. The excess over the quota now counts toward the limit on new chunks.
+
+The scans first ran one after another. With 100 snapshots of a file of 2^19 shared extents in one team, another team then stored 60 MiB in 40 s under a quota of 4 MiB, by repeating `put`, `snapshot` and `rm --purge`.
+With steps in turn it stores 3 MiB. The team with the long scan still stores 60 MiB.
 
 Compaction gives each file its own copy of a shared extent, so a snapshot is charged for those bytes afterwards. They are really stored twice.

@@ -1,5 +1,6 @@
 #include "master/snapshot_accounting.h"
 
+#include <map>
 #include <utility>
 
 #include "metadata/queries/snapshot_charge_scan.h"
@@ -21,22 +22,34 @@ Task<> UpdateSnapshotCharges(Runtime& runtime, CommandLog& log) {
   const auto is_active = [&] {
     return log.GetLog().GetLeadership() && AllowsChanges(log.GetRestoreState());
   };
+  // The scans take steps in turn, so that a long one does not delay the charges of other teams.
+  std::map<TeamId, metadata::SnapshotChargeScan> scans;
+  TeamId next_team_id = 0;
+  TimePoint next_pass_time = runtime.GetTime() + kPassInterval;
   while (true) {
-    co_await runtime.Sleep(kPassInterval);
-    for (TeamId team_id = 0; is_active() && team_id < get_tables().teams.GetTeamCount();
-         ++team_id) {
-      if (get_tables().teams[team_id].read_only_trees.empty()) continue;
-      metadata::SnapshotChargeScan scan(get_tables(), team_id);
-      do {
-        co_await runtime.Sleep(kStepInterval);
-      } while (is_active() && !scan.Advance(get_tables(), kStepBudget));
-      if (!is_active()) break;
-      proto::Command command;
-      *command.mutable_set_snapshot_charges() = scan.GetChangedCharges(get_tables());
-      if (command.set_snapshot_charges().charges().empty()) continue;
-      // The next pass repeats a failed proposal.
-      (co_await log.ProposeInternalCommand(std::move(command))).IgnoreError();
+    co_await runtime.Sleep(scans.empty() ? kPassInterval : kStepInterval);
+    if (!is_active()) {
+      scans.clear();
+      continue;
     }
+    if (runtime.GetTime() >= next_pass_time) {
+      next_pass_time = runtime.GetTime() + kPassInterval;
+      for (TeamId team_id = 0; team_id < get_tables().teams.GetTeamCount(); ++team_id) {
+        if (get_tables().teams[team_id].read_only_trees.empty()) continue;
+        scans.try_emplace(team_id, get_tables(), team_id);
+      }
+    }
+    if (scans.empty()) continue;
+    auto scan = scans.lower_bound(next_team_id);
+    if (scan == scans.end()) scan = scans.begin();
+    next_team_id = scan->first + 1;
+    if (!scan->second.Advance(get_tables(), kStepBudget)) continue;
+    proto::Command command;
+    *command.mutable_set_snapshot_charges() = scan->second.GetChangedCharges(get_tables());
+    scans.erase(scan);
+    if (command.set_snapshot_charges().charges().empty()) continue;
+    // The next pass repeats a failed proposal.
+    (co_await log.ProposeInternalCommand(std::move(command))).IgnoreError();
   }
 }
 

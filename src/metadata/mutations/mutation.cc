@@ -151,7 +151,7 @@ absl::Status Mutation::CheckRemovable(const ResolvedPath& path) const {
   }
   RETURN_IF_ERROR(CheckNotReadOnly(path.slot, path.team_id));
   if (IsLocked(path.slot)) return MakeLockedError(path.slot, path.GetCanonicalPath());
-  return absl::OkStatus();
+  return CheckNoReadOnlyTreeBelow(path);
 }
 
 absl::Status Mutation::CheckEmpty(const ResolvedPath& path) const {

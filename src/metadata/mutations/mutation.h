@@ -143,6 +143,7 @@ class Mutation {
   bool IsReadOnlyTree(InodeSlot slot, TeamId team_id) const;
   // Returns ErrorReason::kRetentionLocked for the directory of a read-only snapshot, and below it.
   absl::Status CheckNotReadOnly(InodeSlot slot, TeamId team_id) const;
+  absl::Status CheckNoReadOnlyTreeBelow(const ResolvedPath& path) const;
   absl::Status CheckReadOnlyTreeCount(TeamId team_id) const;
   void LinkReadOnlyTree(InodeSlot slot, const Destination& destination, const ReadOnlyTree& tree);
   void EndReadOnlyTree(InodeSlot slot, TeamId team_id);

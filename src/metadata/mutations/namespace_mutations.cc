@@ -156,6 +156,7 @@ std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) con
     const InodeSlot parent_slot = tables_.inodes[path.slot].parent;
     const Inode& parent = tables_.inodes[parent_slot];
     if (parent.extras.HasAttributes() || IsLocked(parent_slot) ||
+        parent.extras.GetFields().storage_rule.is_set ||
         parent.GetDirectory().usage.GetEntryCount() !=
             tables_.inodes[path.slot].GetUsage().GetEntryCount()) {
       break;

@@ -34,6 +34,21 @@ absl::Status Mutation::CheckNotReadOnly(InodeSlot slot, TeamId team_id) const {
   return absl::OkStatus();
 }
 
+absl::Status Mutation::CheckNoReadOnlyTreeBelow(const ResolvedPath& path) const {
+  const Inode& inode = tables_.inodes[path.slot];
+  if (!inode.IsDirectory() || inode.GetRetainUntilUnixMs() == 0) return absl::OkStatus();
+  for (const auto& [file_id, tree] : tables_.teams[path.team_id].read_only_trees) {
+    if (tree.end_time_unix_ms <= tree_.GetTimeUnixMs() || !tree_.ContainsInode(path.slot, file_id))
+      continue;
+    return WithReason(
+        absl::PermissionDeniedError(absl::StrFormat(
+            "%s contains a snapshot with a retention lock until %s", path.GetCanonicalPath(),
+            absl::FormatTime(absl::FromUnixMillis(tree.end_time_unix_ms), absl::UTCTimeZone()))),
+        ErrorReason::kRetentionLocked);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Mutation::CheckReadOnlyTreeCount(TeamId team_id) const {
   const auto& trees = tables_.teams[team_id].read_only_trees;
   const ptrdiff_t count = std::count_if(trees.begin(), trees.end(), [&](const auto& tree) {
@@ -47,10 +62,14 @@ absl::Status Mutation::CheckReadOnlyTreeCount(TeamId team_id) const {
 
 void Mutation::LinkReadOnlyTree(InodeSlot slot, const Destination& destination,
                                 const ReadOnlyTree& tree) {
-  // The link passes this time to the ancestors, which then cannot be removed or moved either.
-  tables_.inodes.GetMutable(slot).SetField(&RareInodeFields::retain_until_unix_ms,
-                                           tree.end_time_unix_ms);
+  const auto set_retention = [&](int64_t time_unix_ms) {
+    tables_.inodes.GetMutable(slot).SetField(&RareInodeFields::retain_until_unix_ms, time_unix_ms);
+  };
+  // The link passes the date to the ancestors, which keep it even if the administrator removes the
+  // snapshot. They thus get one that has passed, and that only marks them as possible ancestors.
+  set_retention(1);
   LinkInode(slot, destination);
+  set_retention(tree.end_time_unix_ms);
   const TeamId team_id = destination.path.team_id;
   if (std::ssize(tables_.teams[team_id].read_only_trees) >= kMaxReadOnlyTreeCount) {
     tables_.teams.RemoveReadOnlyTrees(team_id, [&](FileId, const ReadOnlyTree& other) {

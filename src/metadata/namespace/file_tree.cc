@@ -202,11 +202,14 @@ void FileTree::EndReadOnlyTreesBelow(InodeSlot slot) {
   const TeamId team_id = inodes.LocateInode(slot).team_id;
   tables_.teams.RemoveReadOnlyTree(team_id, inodes.GetFileId(slot));
   if (!inodes[slot].IsDirectory()) return;
-  tables_.teams.RemoveReadOnlyTrees(team_id, [&](FileId file_id, const ReadOnlyTree&) {
-    InodeSlot ancestor = inodes.FindInode(file_id).value_or(kRootSlot);
-    while (ancestor != slot && ancestor != kRootSlot) ancestor = inodes[ancestor].parent;
-    return ancestor == slot;
-  });
+  tables_.teams.RemoveReadOnlyTrees(
+      team_id, [&](FileId file_id, const ReadOnlyTree&) { return ContainsInode(slot, file_id); });
+}
+
+bool FileTree::ContainsInode(InodeSlot directory, FileId file_id) const {
+  InodeSlot slot = tables_.inodes.FindInode(file_id).value_or(kRootSlot);
+  while (slot != directory && slot != kRootSlot) slot = tables_.inodes[slot].parent;
+  return slot == directory;
 }
 
 void FileTree::EndReadOnlyTreesAbove(InodeSlot slot, TeamId team_id) {

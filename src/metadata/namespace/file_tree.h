@@ -61,6 +61,9 @@ class FileTree {
   // `slot` must be a linked file.
   void ExtendRetention(InodeSlot slot, int64_t retain_until_unix_ms);
 
+  // Returns whether `file_id` is at or below `directory`, which must not be the root.
+  bool ContainsInode(InodeSlot directory, FileId file_id) const;
+
  private:
   // LinkInode() without the update of the ancestors.
   void AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name);

@@ -8,7 +8,7 @@ import uuid
 import pytest
 
 from local_cluster import MIB, CommandLine, generate_bytes, wait_until
-from mirrors import Mirror, describe_tree
+from mirrors import SMALL_CLUSTER_OPTIONS, Mirror, describe_tree
 from mounts import get_errno, run_mount
 
 
@@ -261,6 +261,55 @@ def test_team_cannot_change_or_remove_a_read_only_snapshot(shared_cluster, team)
     owner.run_command("snapshot", snapshot, f"{team.root}/live")
     owner.run_command("rm", f"{team.root}/live/inner/file")
     shared_cluster.run_command("rm", "-r", snapshot)
+
+
+def test_directory_is_removable_once_its_read_only_snapshots_are_removed(shared_cluster, team):
+    live, parent = team.expand_paths(["./live", "./all"])
+    team.owner.run_command("mkdir", "-p", f"{parent}/inner")
+    team.owner.write_file(live, b"1")
+    snapshots = [f"{parent}/first", f"{parent}/inner/second"]
+    for path in snapshots:
+        team.owner.run_command("snapshot", "--read-only", "--expires=1h", live, path)
+
+    for path in snapshots:
+        assert "retention lock" in team.owner.get_error("rm", "-r", parent)
+        shared_cluster.run_command("rm", path)
+
+    team.owner.run_command("rm", "-r", parent)
+
+
+def test_s3_delete_keeps_a_directory_that_has_a_storage_class(team, gateway):
+    outer = f"{team.root}/outer"
+    team.owner.run_command("put", "--parents", "-", f"{outer}/inner/file", stdin=b"1")
+    team.owner.run_command("storage-class", outer, "standard")
+    s3 = gateway.create_client(team.create_key("--no-purge", "--path", f"{outer}/inner"))
+
+    s3.delete_object(Bucket=team.name, Key="outer/inner/file")
+
+    assert f"set on {outer}".encode() in team.owner.run_command("storage-class", outer)
+    assert team.owner.list_names(outer) == []
+
+
+def test_long_scan_of_one_team_does_not_delay_the_charge_of_another(cluster):
+    cluster.start_nodes(*SMALL_CLUSTER_OPTIONS)
+    for name in ("first", "second"):
+        cluster.run_command("team", "add", name, "--client-config", cluster.directory / name)
+        cluster.write_file(f"/{name}/0", b"1")
+    # The scan of these 2^25 extents takes over 250 s.
+    cluster.run_command("mkdir", "/first/tree")
+    for index in range(5):
+        cluster.run_command("concat", *[f"/first/{index}"] * 8, f"/first/{index + 1}")
+    cluster.run_command("mv", "/first/5", "/first/tree")
+    for index in range(10):
+        cluster.run_command("snapshot", "/first/tree", "/first/copy")
+        cluster.run_command("mv", "/first/copy", f"/first/tree/copy{index}")
+    for name in ("first", "second"):
+        cluster.run_command("snapshot", "--read-only", "--expires=1h", f"/{name}/0",
+                            f"/{name}/kept")
+
+    cluster.run_command("rm", "--purge", "/second/0")
+
+    wait_until(lambda: cluster.get_report("team", "list", "second")[0]["used_bytes"] == 1)
 
 
 def test_read_only_snapshots_are_charged_for_the_bytes_that_they_alone_keep(shared_cluster, team):
