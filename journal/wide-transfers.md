@@ -91,6 +91,8 @@ I traced each frame of single transfers on the emulated hardware, on a machine w
 | Some chains acknowledged 8 MiB every 137 ms instead of every 72 | A scrub read of 64 ms followed each burst, because the disk counted as idle in between | A spinning disk is idle only four seek times after a bulk transfer | `put` 621 to 675 before, 726 to 744 after |
 | A stream committed 32, 32, 0, 128, 0 and 871 MiB in steps of 0.2 s | It assigned its whole window at once, so the first or a slow chain held several early stripes | A stripe is assigned when a chain has room, and stripes fill 0.4 of the window instead of 2/3 | Simulated 884 to 989 before, 1,007 to 1,041 after |
 | Eleven chains only after 1 s; ten disks after 0.6 s | The width doubled in each round | It grows fourfold for the first 256 MiB | `cat` 920 and 926 without, 983 and 1,011 with |
+| A stream had 13 chains instead of 11, two of them on shared disks, and wrote 648 instead of 943 | After a dip of its rate it opened new chunks beside those that it had just dropped | It returns to those | Simulated, 9 chunks instead of 12 |
+| The library's window was only 60% full | The load program generated each record after the previous write had returned | It generates it meanwhile, as for Ceph. This changes the benchmark, not the library | Not timed alone |
 | The last 4 MiB left 0.2 s late | A flush left the partial burst to the committer | It sends it | Not timed alone |
 | A pipe delivered only 600 MB/s | Its reader waited for the event loop after each MiB | Eight pending writes | 433 and 490 before, 717 and 741 after; reversed in two other pairs |
 | Chains on 100 Mbit/s carried 10.5 of 12.5 MB/s | Credits of 1 MiB were not prefetched, since the rule assumed 8 MiB | The rule uses the granted length | A pipe on 20 servers writes 5.4 links instead of 4.6 |
@@ -102,6 +104,7 @@ I traced each frame of single transfers on the emulated hardware, on a machine w
   At 1 GB/s the difference is within the noise, so only output, which can be faster, uses it.
 - No gain: a chain window of 32 MiB (on an idle machine 584 and 735, against 761 and 607), a segment window of 80 MiB (622 and 708, against 742 and 713), and a sync after eight bursts (548 against 712).
   `tcp_reordering = 100` did not prevent the slow connections.
+- Letting a read start extents 1.35 or 1.7 times as far ahead as its memory gained nothing (`cat` 839 to 949, against 877 to 983).
 - Twelve chains on 40 disks help `put` (simulated 997 against 965), but gave a stream 490 to 712, because its next chunks then share disks. Only `put` uses them.
 - The faster start first applied to every read. On full links it tripled the longest pause, so it now needs first pieces at 0.3 of a path.
 - I saw one hang in `Close()`. It was my setup: the load program had newer headers than its library. The run that once exceeded 170 s had waited 1,686 s for its host's CPUs, and no transfer stalled in over 150 since.
@@ -112,17 +115,22 @@ MB/s in steps of 0.4 s, for 3,100 MiB on an idle machine, before the last change
 
 | Transfer | Steps | Limit |
 |---|---|---|
-| Library write, 761 | 150 660 940 940 940 960 1,050 940 940 520 50 | Eleven disjoint chains at 87 to 95 MB/s. Their disks give 25% to a running scrub batch, and about 12% of the rest to syncs. The first acknowledgement and the last sync cost 0.9 s |
+| Library write, 761 | 150 660 940 940 940 960 1,050 940 940 520 50 | The load program, in this run. Otherwise eleven disjoint chains at 90 to 100 MB/s: by calculation, a disk gives 25% to a running scrub batch, and 12% of the rest to syncs. The first acknowledgement and the last sync cost 0.9 s |
 | Library read, 1,051 | 530 1,170 1,110 1,160 1,150 1,170 1,170 710 | The link, after 0.25 s for the lookup, the connections and the first seeks |
 | `cat` after `put`, 923 | 450 1,100 1,150 1,140 1,080 1,140 1,180 700 190 | Also the last extent of 256 MiB, which has three disks and starts at most 816 MiB ahead |
 
-A write of 1,080 MB/s thus needs more than 40 disks, or none that scrubs. A read of 1,130 needs a file of about 8 GB.
+By extrapolation, a write of 1,080 MB/s needs more than 40 disks, and a read of 1,130 a file of over 8 GB. The machine also spent 21 CPU seconds on each written GiB, or 16 of its 32 cores at 800 MB/s.
 At 30 ms, `put` reaches 1,000 to 1,250 MB/s in its middle, after 1.3 s of round trips and slow starts.
 
 ### The masters' memory
 
 A simulated `put` of 3,100 MiB has 23 extents in 15 chunks, or 1.3 kB, against 1.0 kB for 13 of each. Each chain leaves a partly filled chunk, so the excess is at most about 1.3 kB for a file of any size,
 and can exceed a quarter below about 16 GiB. Avoiding it means finishing on one or two chains, which takes a second. The mount still has the extents of a stream.
+
+### Slow links and few disks
+
+On 20 servers with 100 Mbit/s, a pipe writes 5.5 links and `cat` reads 14.5, and 48 readers of one file get 64% of all links. On five emulated disks beside 16 streams, a repair of 2 GB took 46 s,
+as with 0.3.0, on a loaded machine. Its bound is 44.5 s at the 122 MB/s of synced transfers, and 37 s at the sequential rate.
 
 ## Open
 

@@ -14,8 +14,8 @@ constexpr uint64_t kFileBytes = 192 * kMiB;
 
 class WideTransferTest : public ClientCoreTest {
  protected:
-  static SimulatedClusterOptions MakeWideOptions() {
-    SimulatedClusterOptions options = MakeOptions(kChunkBytes);
+  static SimulatedClusterOptions MakeWideOptions(uint64_t chunk_bytes) {
+    SimulatedClusterOptions options = MakeOptions(chunk_bytes);
     options.rack_count = 8;
     options.chunkservers_per_rack = 4;
     options.use_encryption = false;
@@ -31,7 +31,8 @@ class WideTransferTest : public ClientCoreTest {
     return options;
   }
 
-  WideTransferTest() : ClientCoreTest(MakeWideOptions()) {}
+  explicit WideTransferTest(uint64_t chunk_bytes = kChunkBytes)
+      : ClientCoreTest(MakeWideOptions(chunk_bytes)) {}
   // The coroutines of the client refer to the members.
   ~WideTransferTest() override { world_.KillProcesses(); }
 
@@ -152,6 +153,25 @@ TEST_F(WideTransferTest, WideFileSupportsAppendsOverwritesSnapshotsAndCompaction
   world_.RunFor(1min);
   EXPECT_NE(LocateExtents("/file").at(0).chunk_id, first_chunk_id);
   ExpectContent("/file", expected);
+}
+
+class LargeChunkWideTest : public WideTransferTest {
+ protected:
+  LargeChunkWideTest() : WideTransferTest(256 * kMiB) {}
+};
+
+TEST_F(LargeChunkWideTest, StreamThatWidensAgainReturnsToItsChunks) {
+  const auto write = StartInBackground(core_.WriteFile({.path = "/file"}, data_));
+  uint64_t& link_rate = GetClientInterface().egress.bytes_per_second;
+  world_.RunFor(500ms);
+  for (uint64_t other_rate = kServerBandwidth; !write.IsSet(); world_.RunFor(400ms)) {
+    std::swap(link_rate, other_rate);
+  }
+
+  ASSERT_OK(WaitForResult(write));
+  // One for each chain that the 32 disks permit.
+  EXPECT_LE(CountChunks(), 9);
+  ExpectContent("/file", data_.GetView());
 }
 
 class DistantWriteTest : public ClientCoreTest {

@@ -218,6 +218,7 @@ std::optional<std::shared_ptr<OpenChunk>> WritePipeline::ChooseChunk(const Frame
     return most_recent;
   }
   if (has_backlog(*least_loaded) && leases_.size() < plan.chain_count) {
+    if (TryResumeLease(frame)) return ChooseChunk(frame);
     // On a busy cluster, another chain would only take the share of other streams.
     const std::optional<bool> is_congested = most_recent->writer->GetCongestion();
     if (!is_congested) return std::nullopt;
@@ -233,6 +234,18 @@ std::optional<std::shared_ptr<OpenChunk>> WritePipeline::ChooseChunk(const Frame
     std::erase(leases_, most_recent);
   }
   return least_loaded;
+}
+
+// Such a chunk still occupies its disks, so a new one beside it would exceed the planned chains.
+bool WritePipeline::TryResumeLease(const Frame& frame) {
+  const auto earlier_frame = std::ranges::find_if(frames_, [&](const Frame& candidate) {
+    return candidate.lease && std::ranges::count(leases_, candidate.lease) == 0 &&
+           candidate.lease->last_sequence < frame.sequence &&
+           candidate.lease->writer->CanAppend(frame.data.size());
+  });
+  if (earlier_frame == frames_.end()) return false;
+  leases_.push_back(earlier_frame->lease);
+  return true;
 }
 
 // Includes the committed bytes, so that it does not decrease at a commit.

@@ -95,6 +95,8 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // Returns null if `frame` needs another chunk, and nullopt if it must wait for a credit or for a
   // chain.
   std::optional<std::shared_ptr<OpenChunk>> ChooseChunk(const Frame& frame);
+  // Returns a chunk to `leases_` that a narrower plan has removed and that can take `frame`.
+  bool TryResumeLease(const Frame& frame);
   uint64_t GetAcknowledgedBytes() const;
 
   // Returns the number of frames and bytes of the longest durable prefix that one commit can take.
