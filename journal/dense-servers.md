@@ -86,3 +86,15 @@ because the client's memory bounds the stripes in flight.
 
 With the cheaper emulation, the writer got 914 and 1,043 MB/s at a load average near 170, and 1,285 and 1,527 after the repair. Its event loop used 38% of a core.
 Starting the sync of a whole stripe at once, instead of waiting for others, gave 1,073 and 991, and was dropped: syncs waited only 16 ms.
+
+## Result on the busy machine
+
+`run.py --scenario dense` with all of the above, one run for each row. Neither alternated with another version.
+
+| Files, MiB | 32 writers, MB/s | Offered MB/s during the repair | p99; maximum, ms | Refused | Repair; bound, s | Peak share of a link | Disks busy |
+|---|---|---|---|---|---|---|---|
+| 1,152 | 1,602 | 1,900 | 493; 1,836 | 0 | 64; 71 | 23.4% | 82% |
+| 1,280 | 1,673 | 2,300 | 1,512; 3,776 | 1.8% | 70; 75 | 23.4% | 90% |
+
+In the first run, 64 readers got 5,696 MB/s while all were reading, and 3,888 over a phase of 10 s with its tail of 15 s. The tail is probably the many readers of the hottest file, whose chunks have three disks each
+and no cache in this benchmark.
