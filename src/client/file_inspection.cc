@@ -194,9 +194,10 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
       part.extent->is_single_copy()
           ? 1
           : std::clamp<size_t>(part.extent->replicas_size(), 1, kReplicaCount));
-  // The masters examine the stripe of a good single copy only if another member is absent.
+  // The masters examine the cold stripe of a good replica only if another member is absent.
   const bool is_stripe_degraded =
-      part.extent->is_single_copy() &&
+      (part.extent->is_single_copy() || part.extent->replicas_size() < int{kReplicaCount}) &&
+      part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_NONE &&
       part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNEXAMINED;
   uint64_t start = part.range.offset;
   for (const uint64_t end : boundaries) {
