@@ -46,14 +46,18 @@ Task<> ColdEncoder::RunSurveys() {
   TimePoint earliest_time = TimePoint::min();
   bool had_outage = false;
   uint64_t zone_version = 0;
+  size_t lost_count = 0;
   while (co_await context_.Sleep(kPollInterval)) {
     // Each of these can change the spread of a stripe, or make room for its members.
     const bool has_outage = !term_.GetTracker().GetStripeOutages().GetMargins().empty();
     const uint64_t latest_zone_version = context_.GetCatalog().GetZoneVersion();
-    if ((had_outage && !has_outage) || zone_version != latest_zone_version ||
-        classes_.has_changed_single_copy) {
+    // A further loss can make a stripe undecodable, whose other members then need three copies.
+    const size_t latest_lost_count = term_.GetTracker().GetLostChunkIds().size();
+    if (latest_lost_count > lost_count || (had_outage && !has_outage) ||
+        zone_version != latest_zone_version || classes_.has_changed_single_copy) {
       due_time = std::min(due_time, earliest_time);
     }
+    lost_count = latest_lost_count;
     had_outage = has_outage;
     zone_version = latest_zone_version;
     const uint64_t latest_version = state_.GetStorageRuleVersion();

@@ -86,8 +86,7 @@ def test_reports_tell_a_degraded_stripe_from_a_lost_one(cluster, contents):
     assert cluster.run_command("cat", "/cold/a", "--offset", 7 * MIB) == (
         contents["/cold/a"][7 * MIB:])
 
-    # This starts a survey, which gives the remaining members a copy count of three.
-    cluster.run_command("storage-class", "/cold", "cold")
+    # The remaining members now need three copies, which the paused repair does not make.
     wait_until(lambda: cluster.get_report("status")["chunks"]["single_replica"] >= 5)
     [file] = json.loads(cluster.try_command("fsck", "--json", "/cold/a").stdout)["affected_files"]
     assert file["under_replicated_ranges"] == [{"offset": 7 * MIB, "length": 5 * MIB}]
