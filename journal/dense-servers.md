@@ -98,3 +98,17 @@ Starting the sync of a whole stripe at once, instead of waiting for others, gave
 
 In the first run, 64 readers got 5,696 MB/s while all were reading, and 3,888 over a phase of 10 s with its tail of 15 s. The tail is probably the many readers of the hottest file, whose chunks have three disks each
 and no cache in this benchmark.
+
+## Result on the EPYC guest
+
+Commit 86ac115e, before the second chain and the server's request limit. One run of each scenario, with files of 1,280 and 1,536 MiB. The guest waited 211 and 161 s for its host's CPU.
+
+| Measure | Result | Required | Goal | Machine's CPU s/GiB |
+|---|---|---|---|---|
+| 32 writers, MB/s | 1,662 | 1,650 | 1,791 | 12.8 |
+| 64 readers for 20 s with their tail, MB/s | 4,904 | 4,200 | 5,382 | 5.2 |
+| 1,900 MB/s during a repair | p99 612 ms, no refusal; repair in 70 s of 77, at most 23.4% of a link | 1,900 | 2,300 | 8.8 |
+| One read of 7,000 MiB during a repair, MB/s | 2,113 | 1,500 | 2,000 | 7.8 |
+| One write, likewise | **700** | 1,000 | 2,000 | 23.6 |
+
+The write misses its target, and its cause is not established: the disks were 44% busy, and no profile was taken on that guest. Its library writer also got only 655 MB/s on 40 reference servers without a fault.
