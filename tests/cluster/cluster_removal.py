@@ -5,6 +5,8 @@ import shutil
 
 CRASH_PATTERN = re.compile(
     r"Sanitizer|runtime error:|[Cc]heck failed|invariant violated|terminate called")
+# Enough for the stacks of a sanitizer's report, which a restart moves out of the end of the log.
+REPORT_LINE_COUNT = 120
 
 
 def remove_cluster(cluster):
@@ -12,7 +14,9 @@ def remove_cluster(cluster):
     cluster.stop_nodes()
     # pytest shows this output only for a failed test.
     print(cluster.format_logs())
-    crashes = [line for line in cluster.format_logs(line_count=1000).splitlines()
-               if CRASH_PATTERN.search(line)]
+    lines = cluster.format_logs(line_count=1000).splitlines()
+    crash_indexes = [index for index, line in enumerate(lines) if CRASH_PATTERN.search(line)]
     shutil.rmtree(cluster.directory, ignore_errors=True)
-    assert not crashes, crashes
+    if crash_indexes:
+        print(*lines[crash_indexes[0]:][:REPORT_LINE_COUNT], sep="\n")
+    assert not crash_indexes, [lines[index] for index in crash_indexes]
