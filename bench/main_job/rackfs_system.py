@@ -109,22 +109,23 @@ class RackfsSystem(StorageSystem):
         start_time = time.monotonic()
         self.cluster.run_command("storage-class", "/", "cold")
         encoding_seconds = 0.0
-        # Each request also lets the last, narrow stripes start.
-        while (result := self.cluster.try_command(
-                "wait-healthy", "--encoded", "--for=0s", "--timeout=3s")).returncode != 0:
+        while True:
+            # This lets the last, narrow stripes start. It keeps failing if a remainder stays
+            # standard, because that gets no parity in this scenario.
+            self.cluster.try_command("wait-healthy", "--encoded", "--for=0s", "--timeout=3s")
             seconds = time.monotonic() - start_time
-            assert seconds < MAX_REPAIR_SECONDS, result.stderr.decode()
             cold = self.cluster.get_report("status")["cold"]
-            if not encoding_seconds and cold["stripes"] > 0 and cold["bytes_to_encode"] == 0:
-                encoding_seconds = seconds
-        seconds = time.monotonic() - start_time
-        cold = self.cluster.get_report("status")["cold"]
+            if cold["stripes"] > 0 and cold["bytes_to_encode"] == 0:
+                encoding_seconds = encoding_seconds or seconds
+                if cold["bytes_to_reduce"] + cold["stripes_to_replace"] == 0:
+                    break
+            assert seconds < MAX_REPAIR_SECONDS, f"the conversion does not end: cold={cold}"
         expected_bytes: int = (cold["cold_bytes"] + cold["overhead_bytes"]
                                + 3 * cold["remainder_bytes"])
         wait_until(lambda: self.measure_stored_bytes() < expected_bytes * MAX_FILE_OVERHEAD)
         megabytes = cold["cold_bytes"] / 1e6
         return {"cold_code": cold["code"], "cold_share": round(cold["cold_bytes"] / byte_count, 3),
-                "encoding_mb_per_second": round(megabytes / (encoding_seconds or seconds)),
+                "encoding_mb_per_second": round(megabytes / encoding_seconds),
                 # Includes the reduction to one copy.
                 "conversion_mb_per_second": round(megabytes / seconds)}
 
