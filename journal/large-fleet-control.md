@@ -81,3 +81,18 @@ The gain of these has not been measured. The summary still visits every disk onc
 
 The test of one lost replica on each of 200 disks found 199 in 1 of 48 runs. Two losses in one chunk have about that chance, but that was a wrong guess: with 1,500 chunks, which makes such
 pairs common, 30 of 30 runs found 200 while rebalancing was paused. With rebalancing, 8 of 30 found 199 and 3 found 201. The test now pauses it for that phase. Which step of a move changes the count was not traced.
+
+## Runs on an otherwise idle guest
+
+One run each of 8b778df1 on 32 EPYC cores, with the commands of [the manual](../docs/scale.md#43200-disks). Unlike the timings above, these are results. *CPU wait* is the time for which the guest waited for its host.
+
+| Run | CPU wait, s | Figures |
+|---|---|---|
+| Queries | 34 | `fsck` took 7.3 s. The p99 was 9.7 ms, 9.1 during `status` and 13.2 during a snapshot. Peaks: 454,347, 455,810 and 453,592 operations/s, with the loop 97% busy |
+| `unbatched`, 16,384 teams | 7 | A process of the load generator exceeded the script's timeout of 30 s. The cause was not examined |
+| Scrubbing, beside the repair | 2 | 990, 2,363, 5,930 and 8,413 replicas/s in four steps of 30 s, with the loop 28, 24, 36 and 36% busy |
+| Rack repair, beside the scrubbing | 2 | 123.6 s, 0.934 of the bound |
+| 100 million files | 14 | A new master took 229 s, with the busiest loop at 99%, a p99 of 25.3 s and a maximum of 62.6 s. `listing` had listed 10.9 million replicas when the limit of 480 s ended the run |
+
+5930b213 peaked at 622,790 operations/s with 900,000 files, before batches of queries used several threads. The states and the CPU waits (2 s there) differ, so a regression is neither shown nor excluded.
+The stall beside the new master has not been profiled.

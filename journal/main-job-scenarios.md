@@ -7,7 +7,7 @@ emulated hardware. Every byte is verified. S3 parts use presigned URLs, to keep 
 
 The runs used virtual machines with 32 AMD EPYC cores and seeds 1 to 3, and alternated within each table. Cells list every run in order.
 *CPU wait* is the time for which the virtual CPUs waited for their host. The files of the main job were smaller than the reference 1 GiB, and
-the repairs shorter than two minutes, so that six runs took about 20 minutes. The scenarios `dense` and `dense-transfer` have never been run.
+the repairs shorter than two minutes, so that six runs took about 20 minutes.
 
 ## Degraded goodput
 
@@ -77,3 +77,44 @@ new admission, which de15f294 and 4ef9ef84 changed. One run of `--scenario overl
 
 The first `wide` run of d2f27fa9 exceeded a timeout of 170 s and left no figures. Contention is the likely cause, but a stall is not excluded.
 The library's writes used 19 to 25 CPU seconds of the machine for each GiB, and left the disks 36 to 44% busy. Nothing was profiled.
+
+## Single transfers of f39eb8c9
+
+`--one-file-mib 5200`, under `setsid --wait`, in MB/s. The host was contended again, and the slowest runs of the mount, the upload and the 64 readers have the longest CPU wait.
+The build step tried to touch 72 GiB of the guest's memory, because first-touch faults probably slowed `get` in earlier series (512 to 651 MB/s). The rows of the mount and the gateway
+[are not comparable](gateway-throughput.md) with those above. d53a4a94 had files of 3,700 MiB, no touched memory and no alternation.
+
+| | 0.3.0 | f39eb8c9 | d53a4a94 |
+|---|---|---|---|
+| CPU wait, s | 99, 214, 163 | 563, 472, 199 | 39, 91 |
+| Library write | 195, 216, 192 | 733, 684, 794 | 668, 761 |
+| Library read | 381, 414, 402 | 1,090, 1,083, 1,070 | 1,026, 1,060 |
+| `put` | 263, 252, 248 | 678, 649, 729 | 658, 696 |
+| `get` | 495, 464, 487 | 998, 950, 1,063 | 592, 1,050 |
+| `cat` | 322, 317, 309 | 983, 877, 945 | 910, 892 |
+| `put` from a pipe; its `cat` | | 753, 585, 743; 907, 952, 1,048 | 590, 642; 1,020, 990 |
+| Mount: write; read | | 418, 647, 708; 509, 818, 1,005 | 750, 737; 980, 974 |
+| S3: upload; GET | | 461, 576, 624; 1,014, 1,063, 1,077 | 623, 598; 1,024, 1,067 |
+| 64 readers of 256 MiB | 772, 739, 755 | 1,716, 2,257, 2,526 | 2,533, 2,706 |
+| 30 ms away: `put` | | 461, 342, 415 | 296, 274 |
+| 30 ms away: `get`; `cat` | | 852, 811, 924; 857, 792, 862 | 719, 537; 635, 686 |
+
+## Single runs
+
+`--scenario overload --file-mib 640` of 5930b213, with a CPU wait of 3 s:
+
+| Offered MB/s | Goodput | Admitted p99; maximum, ms | Refused | Refusal p99; maximum, ms |
+|---|---|---|---|---|
+| 700 | 560 | 1,913; 3,193 | 509 of 3,245 | 21; 62 |
+| 1,120 | 596 | 1,467; 3,270 | 2,474 of 5,404 | 22; 262 |
+| 2,800 | 596 | 1,452; 2,139 | 10,269 of 13,190 | 19; 834 |
+
+With the same commit, 500 readers of 256 MiB got 2,908 MB/s without a failure, and the slowest took 45.4 s for the file (CPU wait 39 s). That run did not report the longest single request.
+
+Three clusters of c7e949f4 with files of 1 GiB ran **at the same time**, with a CPU wait of 180 s, so they compare only with each other. None sustained its load.
+
+| File system | Offered MB/s | p99; maximum, ms | Refused | Repair; bound, s | MiB for each seek |
+|---|---|---|---|---|---|
+| ext4 | 560 | 1,399; 4,329 | 311 of 23,212 | 169; 175 | 2.85 |
+| ext4 with its journal on flash | 600 | 1,355; 3,893 | 252 of 25,839 | **176; 173** | 3.76 |
+| XFS | 560 | 1,220; 3,163 | 92 of 23,028 | 167; 170 | 3.17 |

@@ -124,3 +124,21 @@ I first tried 512 threads on one client, which gained nothing (2.50, 2.13 and 1.
 Reading adjacent files in one request would save more, but a token grants one range.
 
 An added client has not seen the source's history, so it cannot notice a restore. It therefore accepts only the exact version of a file, and the first client handles every other case.
+
+## Timings on 32 EPYC cores
+
+Seconds of each round of `bench/mirroring.py`. The guest waited 7 s for its host's CPU with 5930b213, and 92 s with 86ac115e. A run of d53a4a94 waited 238 s, and a timeout of 150 s ended it without figures.
+
+| | 5930b213: 512 MiB, 20,000 small files | 86ac115e: 700 MiB, 30,000 small files |
+|---|---|---|
+| Large files: `put -r` | 1.239, 1.299, 1.251 | 1.941, 1.947, 4.798 |
+| Large files: `sync` | 1.471, 1.540, 2.052 | 2.121, 3.502, 4.545 |
+| Small files: rclone | 4.460, 4.426, 4.512 | 6.854, 7.823, 7.345 |
+| Small files: `sync` | 3.200, 3.401, 3.768 | 2.424, 2.352, 2.406 |
+
+| 5930b213 | 100,000 files | A million files |
+|---|---|---|
+| First `sync` | 7.967 | 66.516 |
+| Unchanged: `rsync -a` | 0.712, 0.704, 0.615 | 5.601, 5.469, 5.674 |
+| Unchanged: `put -r --update` | 0.121, 0.118, 0.112 | 0.715, 0.632, 0.584 |
+| 100 changed: `sync` | 0.128, 0.116, 0.136 | 0.109, 0.133, 0.136 |
