@@ -9,6 +9,7 @@ import json
 import os
 import random
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -21,12 +22,14 @@ from pathlib import Path
 from tradeoffs import FILES_PER_DIRECTORY, run_cluster, run_program
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
-from local_cluster import MIB, LocalCluster  # noqa: E402
+from local_cluster import MIB, LocalCluster, wait_until  # noqa: E402
 from s3_gateway import Gateway  # noqa: E402
 
 CHANGED_FILE_COUNT = 100
 SMALL_FILE_BYTES = 20_000
 LARGE_FILE_COUNT = 4
+# Otherwise each copy would stay in memory, and the next one would be written to untouched pages.
+DESTINATION_SETTINGS = {"gc.deletion_delay": "100ms"}
 
 
 def get_file_name(index: int) -> str:
@@ -41,8 +44,11 @@ def write_files(root: Path, indexes: range, file_bytes: int) -> None:
 
 
 def create_tree(root: Path, file_count: int, file_bytes: int) -> Path:
-    with ProcessPoolExecutor(8) as executor:
-        batches = [range(file_count)[start:][:10_000] for start in range(0, file_count, 10_000)]
+    process_count = 8
+    with ProcessPoolExecutor(process_count) as executor:
+        batches = [range(file_count * index // process_count,
+                         file_count * (index + 1) // process_count)
+                   for index in range(process_count)]
         for job in [executor.submit(write_files, root, batch, file_bytes) for batch in batches]:
             job.result()
     return root
@@ -56,6 +62,19 @@ def measure_seconds(function: Callable[..., object], *arguments: object) -> floa
 
 def run_long_command(cluster: LocalCluster, *arguments: object) -> str:
     return run_program(*cluster.program, "--config", cluster.config_file, *arguments)
+
+
+def compute_manifest(cluster: LocalCluster, path: str) -> str:
+    return run_long_command(cluster, "checksum", "-r", "--algorithm=sha1", path)
+
+
+def count_stored_bytes(cluster: LocalCluster) -> int:
+    # du fails if a replica is deleted during its traversal, but still prints the total.
+    output = subprocess.run(
+        ["du", "--summarize", "--total", "--block-size=1",
+         *(node.data_directory for node in cluster.get_nodes(role="chunkserver"))],
+        capture_output=True, text=True, check=False).stdout
+    return int(output.split()[-2])
 
 
 @dataclass
@@ -77,27 +96,39 @@ class Benchmark:
             "--destination-config", self.destination.config_file))
         assert report["copied_bytes"] == expected_bytes, report
 
-    def check_and_remove_copy(self, source_path: str, destination_path: str) -> None:
-        assert (run_long_command(self.source, "checksum", "-r", "--algorithm=sha1", source_path)
-                == run_long_command(self.destination, "checksum", "-r", "--algorithm=sha1",
-                                    destination_path))
-        self.destination.run_command("rm", "-r", "--purge", destination_path)
+    def check_and_remove_copy(self, expected_manifest: str) -> None:
+        assert compute_manifest(self.destination, "/copy") == expected_manifest
+        self.destination.run_command("rm", "-r", "--purge", "/copy")
 
-    def measure_large_files(self, file_bytes: int) -> None:
-        tree = create_tree(self.directory / "large", LARGE_FILE_COUNT, file_bytes)
-        self.source.run_command("put", "-r", tree, "/large")
-        for _ in range(self.round_count):
-            self.record_time("large files: put -r", self.destination.run_command, "put", "-r",
-                             tree, "/copy")
-            self.check_and_remove_copy("/large", "/copy")
-            self.record_time("large files: sync", self.run_sync, "/large", "/copy",
-                             LARGE_FILE_COUNT * file_bytes)
-            self.check_and_remove_copy("/large", "/copy")
-        shutil.rmtree(tree)
+    def measure_large_files(self, file_bytes: int, disk_directory: str) -> None:
+        with tempfile.TemporaryDirectory(dir=disk_directory) as directory:
+            tree = create_tree(Path(directory, "large"), LARGE_FILE_COUNT, file_bytes)
+            self.source.run_command("put", "-r", tree, "/large")
+            manifest = compute_manifest(self.source, "/large")
+            max_idle_bytes = count_stored_bytes(self.destination) + file_bytes // 8
+
+            def measure_copy(command: str) -> float:
+                if command == "sync":
+                    seconds = measure_seconds(self.run_sync, "/large", "/copy",
+                                              LARGE_FILE_COUNT * file_bytes)
+                else:
+                    seconds = measure_seconds(self.destination.run_command, "put", "-r", tree,
+                                              "/copy")
+                self.check_and_remove_copy(manifest)
+                wait_until(lambda: count_stored_bytes(self.destination) <= max_idle_bytes)
+                return seconds
+
+            # The first access to a page of a virtual machine is slow, so this copy is not counted.
+            measure_copy("sync")
+            for round_index in range(self.round_count):
+                for command in ("put -r", "sync")[::-1 if round_index % 2 else 1]:
+                    self.seconds.setdefault(f"large files: {command}", []).append(
+                        measure_copy(command))
 
     def measure_small_files(self, file_count: int, transfer_count: int) -> None:
         tree = create_tree(self.directory / "small", file_count, SMALL_FILE_BYTES)
         self.source.run_command("put", "-r", "--digest=md5", tree, "/small")
+        manifest = compute_manifest(self.source, "/small")
         config_file = self.directory / "rclone.conf"
         with (contextlib.redirect_stdout(io.StringIO()), Gateway(self.source) as source,
               Gateway(self.destination) as destination):
@@ -113,10 +144,10 @@ class Benchmark:
                     "--config", config_file, f"--transfers={transfer_count}",
                     f"--checkers={transfer_count}", "--s3-no-check-bucket", "--s3-no-head",
                     "source:small", "destination:copy")
-                self.check_and_remove_copy("/small", "/copy")
+                self.check_and_remove_copy(manifest)
                 self.record_time("20 KB files: sync", self.run_sync, "/small", "/copy",
                                  file_count * SMALL_FILE_BYTES)
-                self.check_and_remove_copy("/small", "/copy")
+                self.check_and_remove_copy(manifest)
         shutil.rmtree(tree)
 
     def measure_repetitions(self, file_count: int) -> None:
@@ -147,6 +178,8 @@ class Benchmark:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", default="/dev/shm", help="for the clusters and local trees")
+    parser.add_argument("--disk-directory", default="/var/tmp",
+                        help="for the large local files, which put reads twice from tmpfs")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--large-file-mib", type=int, default=512, help="0 skips these")
     parser.add_argument("--small-file-count", type=int, default=20_000, help="0 skips these")
@@ -154,17 +187,21 @@ def main() -> None:
     parser.add_argument("--tree-file-counts", type=int, nargs="*", default=[100_000, 1_000_000])
     options = parser.parse_args()
     with (run_cluster(options.directory, "tls") as source,
-          run_cluster(options.directory, "tls") as destination,
+          run_cluster(options.directory, "tls", DESTINATION_SETTINGS) as destination,
           tempfile.TemporaryDirectory(dir=options.directory) as directory):
         benchmark = Benchmark(source, destination, Path(directory), options.rounds)
         if options.large_file_mib:
-            benchmark.measure_large_files(options.large_file_mib * MIB)
+            benchmark.measure_large_files(options.large_file_mib * MIB, options.disk_directory)
         if options.small_file_count:
             benchmark.measure_small_files(options.small_file_count, options.rclone_transfers)
         for file_count in options.tree_file_counts:
             benchmark.measure_repetitions(file_count)
     for name, seconds in benchmark.seconds.items():
         print(f"{name:<45}", *(f"{value:7.3f}" for value in seconds), "s")
+    if options.large_file_mib:
+        ratio = (statistics.median(benchmark.seconds["large files: put -r"])
+                 / statistics.median(benchmark.seconds["large files: sync"]))
+        print(f"large files: sync has {100 * ratio:.1f}% of the median rate of put -r")
 
 
 if __name__ == "__main__":

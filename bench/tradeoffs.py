@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/cluster"))
@@ -26,11 +26,13 @@ def run_program(*arguments: object) -> str:
 
 
 @contextlib.contextmanager
-def run_cluster(parent_directory: str, variant: str = "default") -> Iterator[LocalCluster]:
+def run_cluster(parent_directory: str, variant: str = "default",
+                settings: Mapping[str, object] | None = None) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory(dir=parent_directory) as directory:
         cluster = LocalCluster(Path(directory, "cluster"))
         try:
-            cluster.start_nodes("--racks=3", *(["--chunk-size=1MiB"] if variant == "1MiB" else []))
+            cluster.start_nodes("--racks=3", *(["--chunk-size=1MiB"] if variant == "1MiB" else []),
+                                settings=settings)
             if variant == "tls":
                 cluster.stop_nodes()
                 for path in cluster.directory.rglob("*.toml"):
