@@ -66,6 +66,7 @@ Task<> EncodingJob::EncodeStripe(proto::StripeCode code, std::vector<ChunkId> da
   ReleaseServer();
   ReleaseStreams();
   if (!status.ok()) co_await RemovePendingStripe(context_, stripe_id_);
+  throttle_.GetOwnedStripeIds().erase(stripe_id_);
   throttle_.RemoveJob(job_id_);
   (status.ok() ? commits : failures).Increment();
   if (status.ok()) co_return;
@@ -133,6 +134,7 @@ Task<absl::Status> EncodingJob::StartStripe(proto::StripeCode code,
     }
   }
   CO_ASSIGN_OR_RETURN(stripe_id_, co_await context_.Propose(std::move(command)));
+  throttle_.GetOwnedStripeIds().insert(stripe_id_);
   CO_ASSIGN_OR_RETURN(const Stripe* const stripe, FindStripe(context_, stripe_id_));
   parity_chunk_ids_.assign(stripe->GetParityChunkIds().begin(), stripe->GetParityChunkIds().end());
   co_return absl::OkStatus();

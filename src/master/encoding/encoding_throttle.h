@@ -33,6 +33,9 @@ class EncodingThrottle {
   // Has the encoder or verifier of each running job.
   absl::btree_multiset<ServerIndex>& GetComputingServers() { return computing_servers_; }
 
+  // The stripes that the running jobs have started.
+  absl::btree_set<StripeId>& GetOwnedStripeIds() { return owned_stripe_ids_; }
+
   // The number of streams that the running jobs read from or write to each disk.
   absl::btree_map<DiskIndex, size_t>& GetStreamCounts() { return stream_counts_; }
 
@@ -62,6 +65,7 @@ class EncodingThrottle {
   uint64_t pending_parity_bytes_ = 0;
   size_t input_count_ = 0;
   absl::btree_multiset<ServerIndex> computing_servers_;
+  absl::btree_set<StripeId> owned_stripe_ids_;
   absl::btree_map<DiskIndex, size_t> stream_counts_;
   JobId next_job_id_ = 0;
   // The moving average of the share of the cluster's bandwidth that clients use.

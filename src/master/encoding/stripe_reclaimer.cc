@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
+#include <vector>
 
 #include "common/metrics.h"
+#include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_placement.h"
 
 namespace rackfs {
@@ -31,16 +34,19 @@ size_t CountVacantMembers(const LeaderContext& context, const Stripe& stripe) {
 
 class StripeReclaimer {
  public:
-  StripeReclaimer(LeaderTerm& term, bool is_encoding_enabled)
+  StripeReclaimer(LeaderTerm& term, const absl::btree_set<StripeId>& owned_stripe_ids,
+                  bool is_encoding_enabled)
       : term_(term),
         context_(term.GetContext()),
         outages_(term.GetTracker().GetStripeOutages()),
+        owned_stripe_ids_(owned_stripe_ids),
         is_encoding_enabled_(is_encoding_enabled),
         removals_(context_.runtime) {}
 
   Task<> ReclaimContinuously() {
     while (co_await context_.Sleep(kScanInterval)) {
       if (!context_.AllowsChanges()) continue;
+      co_await AbortUnownedStripes();
       co_await RemoveVacantStripes();
       co_await RemoveUndecodableStripes();
       co_await removals_.Join();
@@ -49,6 +55,22 @@ class StripeReclaimer {
 
  private:
   const StripeTable& GetStripes() const { return context_.GetState().GetStripes(); }
+
+  // The log can choose a StartStripe after its proposal has timed out and its job has ended.
+  Task<> AbortUnownedStripes() {
+    // A job learns the id of its stripe shortly after the command has been applied.
+    const LogIndex settled_index =
+        std::exchange(scan_log_index_, context_.master.GetLog().GetAppliedIndex());
+    std::vector<StripeId> stripe_ids;
+    for (const StripeId stripe_id : GetStripes().GetPendingStripeIds()) {
+      if (stripe_id <= settled_index && !owned_stripe_ids_.contains(stripe_id))
+        stripe_ids.push_back(stripe_id);
+    }
+    for (const StripeId stripe_id : stripe_ids) {
+      removals_.Spawn(RemovePendingStripe(context_, stripe_id));
+      co_await EndStripe();
+    }
+  }
 
   Task<> RemoveVacantStripes() {
     if (GetStripes().GetVacancies().empty()) co_return;
@@ -128,9 +150,12 @@ class StripeReclaimer {
   LeaderTerm& term_;
   LeaderContext& context_;
   const StripeOutages& outages_;
+  const absl::btree_set<StripeId>& owned_stripe_ids_;
   const bool is_encoding_enabled_;
   TaskGroup removals_;
   size_t examined_count_ = 0;
+  // The applied index at the start of the latest scan.
+  LogIndex scan_log_index_ = 0;
 };
 
 }  // namespace
@@ -148,8 +173,9 @@ bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe) {
                           GetVacancyAge(context, stripe));
 }
 
-Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled) {
-  StripeReclaimer reclaimer(term, is_encoding_enabled);
+Task<> ReclaimStripes(LeaderTerm& term, const absl::btree_set<StripeId>& owned_stripe_ids,
+                      bool is_encoding_enabled) {
+  StripeReclaimer reclaimer(term, owned_stripe_ids, is_encoding_enabled);
   co_await reclaimer.ReclaimContinuously();
 }
 

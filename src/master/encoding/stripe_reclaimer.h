@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "master/control/leader_term.h"
 #include "master/control/placement/stripe_vacancy.h"
 
@@ -14,8 +16,10 @@ Duration GetVacancyAge(const LeaderContext& context, const Stripe& stripe);
 bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe);
 
 // Removes the stripes whose vacant members cannot wait for a replacement, and those that can never
-// decode again. Their other members then have no parity until they are encoded anew. Returns after
-// the end of the term. `term` must outlive the call.
-Task<> ReclaimStripes(LeaderTerm& term, bool is_encoding_enabled);
+// decode again. Their other members then have no parity until they are encoded anew. Also aborts
+// the pending stripes that are not in `owned_stripe_ids`. Returns after the end of the term. The
+// references must outlive the call.
+Task<> ReclaimStripes(LeaderTerm& term, const absl::btree_set<StripeId>& owned_stripe_ids,
+                      bool is_encoding_enabled);
 
 }  // namespace rackfs

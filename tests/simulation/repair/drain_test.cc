@@ -1,3 +1,5 @@
+#include "master/control/cluster_controller.h"
+#include "master/control/leader_term.h"
 #include "runtime/synchronization.h"
 #include "simulation/harness/control_fixture.h"
 
@@ -29,6 +31,31 @@ TEST_F(DrainTest, ConcurrentDrainsLeaveThreeRacks) {
 
   EXPECT_NE(results[0].ok(), results[1].ok());
   EXPECT_OK(WriteFile("/data/second"));
+}
+
+TEST_F(DrainTest, MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  options_.disks_per_chunkserver = 1;
+  options_.bandwidth.host_bandwidth = 1'250'000;
+  StartCluster(1);
+  const ChunkId chunk_id =
+      client_.RunTask(client_.core->LocateFile("/data/file")).value().extents.front().chunk_id;
+  const auto term = cluster_->FindLeader()->master->GetController()->GetTerm().value();
+  const LeaderContext& context = term->GetContext();
+  const ReplicaList replicas = context.GetChunks().GetReplicas(chunk_id);
+  DiskIndex destination = 0;
+  while (context.GetChunks().FindReplica(chunk_id, destination)) ++destination;
+  term->GetTracker().RequestMove(chunk_id, {replicas[0].disk_index, destination});
+  GetWorld().RunFor(1s);
+  ASSERT_TRUE(context.GetState().IsRepairRunning(chunk_id, destination));
+
+  ASSERT_OK(Drain(context.GetServers().GetServerOfDisk(replicas[1].disk_index).name));
+  GetWorld().RunFor(1min);
+
+  EXPECT_FALSE(context.GetChunks().FindReplica(chunk_id, replicas[1].disk_index));
+  EXPECT_TRUE(term->GetTracker().GetMoves().empty());
+  ExpectFullRedundancy();
 }
 
 TEST_F(DrainTest, CancellationRestoresTheFaultOfAFailedDiskButNotOfARemovedOne) {

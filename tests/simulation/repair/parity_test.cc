@@ -47,6 +47,22 @@ TEST_F(ParityTest, RequestStartsStripeThatIsNotFull) {
   EXPECT_EQ(CheckFile(/*verify_data=*/false).bytes_without_parity, 0);
 }
 
+TEST_F(ParityTest, AbortsStripeThatIsStartedAfterTheTimeoutOfItsProposal) {
+  options_.master.parity_interval = 30s;
+  StartCluster(8);
+  ASSERT_EQ(GetState().GetStripes().GetStripeCount(), 0);
+  const ServerNode* leader = cluster_->FindLeader();
+  // The leader keeps its term, but the log cannot choose a command.
+  for (const bool is_read_only : {true, false}) {
+    for (const ServerNode* node : SelectNodes("master"))
+      node->disks.front()->GetConditions().is_read_only = is_read_only && node != leader;
+    GetWorld().RunFor(30s);
+  }
+  ASSERT_EQ(cluster_->FindLeader(), leader);
+  EXPECT_TRUE(WaitForParity());
+  EXPECT_TRUE(WaitForExactFiles(8));
+}
+
 TEST_F(ParityTest, EncodesAndRebuildsLostCopysetWithinCap) {
   UseSlowLinks();
   options_.master.parity_interval = 40s;

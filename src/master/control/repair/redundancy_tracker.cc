@@ -121,6 +121,9 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   if (outcome == proto::REPLICA_OUTCOME_OK && !task.destination) {
     verification_requests_.erase(chunk_id);
     callbacks_.on_chunk_verified(chunk_id);
+    // A trim can keep the source, such as when another replica has begun to drain. The move would
+    // then be repeated without end.
+    if (!task.request.trimmed_disks.empty()) moves_.erase(chunk_id);
   }
   if (outcome == proto::REPLICA_OUTCOME_OK || context_.GetChunks().FindChunk(chunk_id) == nullptr) {
     backoffs_.ForgetBackoff(chunk_id);

@@ -1,0 +1,12 @@
+# A move was repeated without end after a drain
+
+**Found** by seed 11728 of `rackfs_simulate --variant cold`, whose reduction waited for a move. Moves for balance, stripes and zones were affected too.
+
+**Cause.** A move ended only when its source had no replica. Another holder began to drain during the copy, so the trim removed that replica and kept the source.
+The destination then had the chunk already, and copied it onto itself four times a second.
+
+**Fix.** The first trim ends a move, whichever replica it removes. The requester plans another move if one is still needed.
+
+**Rejected.** Ending a move whose destination has a replica. A trim also keeps the source if a repair has meanwhile taken the destination's rack, and then removes the new replica.
+
+**Test.** `DrainTest.MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource`.
