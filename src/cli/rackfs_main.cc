@@ -6,6 +6,10 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#if __has_feature(thread_sanitizer)
+#include <google/protobuf/descriptor.pb.h>
+#endif
+
 #include "cli/bench/bench_commands.h"
 #include "cli/commands/commands.h"
 #include "cli/interruption.h"
@@ -66,6 +70,11 @@ void AddCommands(Command& root) {
 }  // namespace rackfs
 
 int main(int argument_count, char** arguments) {
+#if __has_feature(thread_sanitizer)
+  // Protobuf's library is not instrumented, so ThreadSanitizer would miss the guards of the static
+  // variables that the first use of a descriptor initializes. This use precedes every thread.
+  google::protobuf::FileDescriptorProto::descriptor();
+#endif
   rackfs::ReserveStandardDescriptors();
   rackfs::ConfigureClientLogging();
   rackfs::Command root("rackfs stores large files in three racks, verified end to end.");
