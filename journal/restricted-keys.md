@@ -54,6 +54,19 @@ An expired snapshot keeps its charge until its size changes or it moves. Chargin
 The first draft let a team store 4,096 times its quota: a write in place adds no size and is always allowed, and each snapshot keeps what it replaces. The excess over the quota now counts toward the limit on new chunks.
 
 The scans first ran one after another. With 100 snapshots of a file of 2^19 shared extents in one team, another team then stored 60 MiB in 40 s under a quota of 4 MiB, by repeating `put`, `snapshot` and `rm --purge`.
-With steps in turn it stores 3 MiB. The team with the long scan still stores 60 MiB.
+With steps in turn it stores 3 MiB.
 
 Compaction gives each file its own copy of a shared extent, so a snapshot is charged for those bytes afterwards. They are really stored twice.
+
+### The bound
+
+The team with the long scan still stored 60 MiB. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Charge a snapshot in full until its first scan | A team above half of its quota could not write after each daily snapshot, and that error is not retryable |
+| Charge what the team purges or overwrites until the next scan | Needs a hook at each release of an extent, and also refuses writes after the purge of a file that no snapshot contains |
+| **Delay a snapshot while the unscanned ones would exceed the quota** | Chosen. Only a new snapshot can keep new bytes, so no write is refused. It costs one flag for each snapshot |
+
+A scan leaves uncharged only what the live files and the trash share, at most twice the quota, and unscanned snapshots add the quota once more. This assumes that the scan sees one state. By reading,
+a team can instead copy one snapshot after another to a path that the scan has yet to visit, and purge each copy afterwards. Each scan then admits another quota. That was not tried.

@@ -290,7 +290,8 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
   const bool is_read_only = request.read_only_duration_ms() != 0;
   Usage charge = tables_.inodes[source.slot].GetUsage();
   const int64_t size = charge.byte_count;
-  if (is_read_only && source.team_id == destination.path.team_id) {
+  const bool is_unscanned = is_read_only && source.team_id == destination.path.team_id;
+  if (is_unscanned) {
     RETURN_IF_ERROR(tables_.teams.CheckTotalBytes(source.team_id, size));
     charge.byte_count = 0;
   }
@@ -302,12 +303,14 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
         kRetryDelay);
   }
   if (is_read_only) RETURN_IF_ERROR(CheckReadOnlyTreeCount(destination.path.team_id));
+  if (is_unscanned) RETURN_IF_ERROR(tables_.teams.CheckUnscannedBytes(source.team_id, size));
 
   const uint64_t sequence = tables_.IssueSequence();
   const InodeSlot copy = tables_.copier.CopyInode(source.slot, sequence);
   if (is_read_only) {
-    LinkReadOnlyTree(copy, destination,
-                     {GetTimeAfter(request.read_only_duration_ms()), size, charge.byte_count});
+    LinkReadOnlyTree(
+        copy, destination,
+        {GetTimeAfter(request.read_only_duration_ms()), size, charge.byte_count, is_unscanned});
   } else {
     LinkInode(copy, destination);
   }

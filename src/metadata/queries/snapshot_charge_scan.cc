@@ -39,7 +39,9 @@ proto::SetSnapshotCharges SnapshotChargeScan::GetChangedCharges(const Tables& ta
   const auto& trees = tables.teams[team_id_].read_only_trees;
   for (const proto::SetSnapshotCharges::Charge& charge : charges_.charges()) {
     const auto tree = trees.find(charge.file_id());
-    if (tree != trees.end() && std::cmp_not_equal(tree->second.charged_bytes, charge.bytes())) {
+    if (tree == trees.end()) continue;
+    if (tree->second.is_unscanned ||
+        std::cmp_not_equal(tree->second.charged_bytes, charge.bytes())) {
       *changes.add_charges() = charge;
     }
   }

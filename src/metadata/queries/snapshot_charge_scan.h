@@ -23,7 +23,7 @@ class SnapshotChargeScan {
   // Examines about `budget` inodes and extents. Returns true if the scan has ended.
   bool Advance(const Tables& tables, int64_t budget);
 
-  // Returns the charges that differ from those of `tables`.
+  // Returns the charges that differ from those of `tables`, and those of unscanned snapshots.
   proto::SetSnapshotCharges GetChangedCharges(const Tables& tables) const;
 
  private:

@@ -36,14 +36,19 @@ class SnapshotChargeTest : public StateFixture, public testing::WithParamInterfa
 
   uint64_t GetUsedBytes() { return Query("list_teams {team: 'video'}")->teams(0).used_bytes(); }
 
-  // Also reloads the state.
-  uint64_t ScanUsedBytes() {
+  void FinishScan(SnapshotChargeScan& scan) {
     const Tables& tables = GetState().GetTables();
-    SnapshotChargeScan scan(tables, *tables.teams.FindTeam("video"));
     while (!scan.Advance(tables, GetParam())) {
     }
     ApplyText(
         StrFormat("set_snapshot_charges {%s}", scan.GetChangedCharges(tables).ShortDebugString()));
+  }
+
+  // Also reloads the state.
+  uint64_t ScanUsedBytes() {
+    const Tables& tables = GetState().GetTables();
+    SnapshotChargeScan scan(tables, *tables.teams.FindTeam("video"));
+    FinishScan(scan);
     EXPECT_OK(LoadRecords(GetRecords(), GetState()));
     return GetUsedBytes();
   }
@@ -51,6 +56,7 @@ class SnapshotChargeTest : public StateFixture, public testing::WithParamInterfa
 
 TEST_P(SnapshotChargeTest, ChargesOnlyTheBytesThatSnapshotsAloneKeep) {
   ASSERT_OK(CreateSnapshot("/video/first"));
+  EXPECT_EQ(ScanUsedBytes(), 820);
   ASSERT_OK(CreateSnapshot("/video/second", 2000));
   EXPECT_EQ(GetUsedBytes(), 820);
   EXPECT_EQ(ScanUsedBytes(), 820);
@@ -81,6 +87,7 @@ TEST_P(SnapshotChargeTest, ExpiredSnapshotIsChargedInFullFromItsFirstChange) {
   ASSERT_OK(Mutate("create_directory {path: '/video/parent'}"));
   for (const char* name : {"first", "second", "parent/third"}) {
     ASSERT_OK(CreateSnapshot(StrFormat("/video/%s", name)));
+    EXPECT_EQ(ScanUsedBytes(), 820);
   }
   AdvanceTime(1000);
   EXPECT_EQ(ScanUsedBytes(), 820);
@@ -112,6 +119,34 @@ TEST_P(SnapshotChargeTest, WritesInPlaceCannotMultiplyTheQuota) {
     const TeamTable& teams = GetState().GetTables().teams;
     EXPECT_EQ(teams.CountAllocatableChunks(*teams.FindTeam("video"), {}, request).ok(), index < 2);
   }
+}
+
+TEST_P(SnapshotChargeTest, UnscannedSnapshotsAreLimitedToTheQuota) {
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  ASSERT_OK(CreateSnapshot("/video/small", 1000, "/video/live/small"));
+  Purge("/video/live");
+  ASSERT_OK(PutFile("/video/live/large", 161));
+  EXPECT_THAT(CreateSnapshot("/video/second"), HasReason(ErrorReason::kOverloaded));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_THAT(CreateSnapshot("/video/second"), HasReason(ErrorReason::kOverloaded));
+
+  EXPECT_EQ(ScanUsedBytes(), 820 + 161);
+  EXPECT_OK(CreateSnapshot("/video/second"));
+}
+
+TEST_P(SnapshotChargeTest, ScanDoesNotCoverASnapshotThatIsCreatedAfterItsStart) {
+  const Tables& tables = GetState().GetTables();
+  SnapshotChargeScan scan(tables, *tables.teams.FindTeam("video"));
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  FinishScan(scan);
+  EXPECT_THAT(CreateSnapshot("/video/second"), HasReason(ErrorReason::kOverloaded));
+}
+
+TEST_P(SnapshotChargeTest, TeamWithoutAQuotaDoesNotWaitForAScan) {
+  SelectClient("admin");
+  ASSERT_OK(Mutate("set_quota {team: 'video' max_bytes: 0}"));
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  EXPECT_OK(CreateSnapshot("/video/second"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Budgets, SnapshotChargeTest, testing::Values(1, 7, 1000));

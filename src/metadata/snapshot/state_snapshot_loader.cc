@@ -206,9 +206,10 @@ class Loader : public SnapshotLoader {
           std::cmp_greater(tree.size(), kMaxTeamBytes - tables_->teams[team_id].uncharged_bytes)) {
         return MakeSnapshotError("the size or charge of a read-only snapshot exceeds its limit");
       }
-      tables_->teams.SetReadOnlyTree(team_id, tree.file_id(),
-                                     {tree.end_time_unix_ms(), static_cast<int64_t>(tree.size()),
-                                      static_cast<int64_t>(tree.charged_bytes())});
+      tables_->teams.SetReadOnlyTree(
+          team_id, tree.file_id(),
+          {tree.end_time_unix_ms(), static_cast<int64_t>(tree.size()),
+           static_cast<int64_t>(tree.charged_bytes()), tree.is_unscanned()});
     }
     for (const proto::DescribedKey& key : stored.described_keys()) {
       const Team& loaded = tables_->teams[team_id];

@@ -32,6 +32,7 @@ void EncodeTeam(const Team& team, proto::StoredTeam& stored) {
     stored_tree.set_end_time_unix_ms(tree.end_time_unix_ms);
     stored_tree.set_size(tree.size);
     stored_tree.set_charged_bytes(tree.charged_bytes);
+    stored_tree.set_is_unscanned(tree.is_unscanned);
   }
 }
 

@@ -143,6 +143,23 @@ absl::Status TeamTable::CheckTotalBytes(TeamId team_id, int64_t added_bytes) con
                                         team.name, kMaxTeamBytes));
 }
 
+absl::Status TeamTable::CheckUnscannedBytes(TeamId team_id, int64_t added_bytes) const {
+  const Team& team = teams_[team_id];
+  if (team.max_bytes == 0) return absl::OkStatus();
+  int64_t unscanned_bytes = 0;
+  for (const auto& [file_id, tree] : team.read_only_trees) {
+    if (tree.is_unscanned) unscanned_bytes += tree.size;
+  }
+  if (unscanned_bytes == 0 || std::cmp_less_equal(unscanned_bytes + added_bytes, team.max_bytes)) {
+    return absl::OkStatus();
+  }
+  return MakeOverloadedError(
+      absl::StrFormat("earlier read-only snapshots of team %s await the scan for their charge: "
+                      "unscanned_bytes=%d added_bytes=%d max_bytes=%d",
+                      team.name, unscanned_bytes, added_bytes, team.max_bytes),
+      kRetryDelay);
+}
+
 absl::Status TeamTable::CheckEntryCount(int64_t added_count) const {
   const int64_t max_count =
       cluster_.HasFeatureLevel(kFeatureLevel4) ? kMaxEntryCount : kMaxLevel3EntryCount;
@@ -237,6 +254,7 @@ void TeamTable::SetSnapshotCharges(const proto::SetSnapshotCharges& command) {
     if (entry == trees.end()) continue;
     ReadOnlyTree tree = entry->second;
     tree.charged_bytes = static_cast<int64_t>(std::min<uint64_t>(charge.bytes(), tree.size));
+    tree.is_unscanned = false;
     SetReadOnlyTree(command.team_id(), charge.file_id(), tree);
   }
 }

@@ -32,6 +32,8 @@ struct ReadOnlyTree {
   int64_t size = 0;
   // The part of `size` that counts against the quota.
   int64_t charged_bytes = 0;
+  // True until a scan has found the charge of a snapshot that was created without one.
+  bool is_unscanned = false;
 };
 
 struct Team {
@@ -110,6 +112,10 @@ class TeamTable {
 
   // The part of CheckQuota() that limits the sizes of a team's files, charged or not.
   absl::Status CheckTotalBytes(TeamId team_id, int64_t added_bytes) const;
+
+  // Returns ErrorReason::kOverloaded if the team has unscanned read-only snapshots, and another one
+  // of `added_bytes` would raise their total size above its quota.
+  absl::Status CheckUnscannedBytes(TeamId team_id, int64_t added_bytes) const;
 
   // The part of CheckQuota() that limits the inodes of all teams.
   absl::Status CheckEntryCount(int64_t added_count) const;

@@ -330,6 +330,21 @@ def test_read_only_snapshots_are_charged_for_the_bytes_that_they_alone_keep(shar
     assert "quota" in team.owner.get_error("put", "-", f"{team.root}/new", stdin=b"1")
 
 
+def test_read_only_snapshots_stay_within_the_quota(shared_cluster, team):
+    shared_cluster.run_command("team", "quota", team.name, "--bytes=1MiB")
+    path = f"{team.root}/file"
+    for index in range(5):
+        result = team.owner.try_command("put", "-", path, stdin=generate_bytes(MIB, index))
+        if result.returncode != 0:
+            break
+        team.owner.run_command("snapshot", "--read-only", "--expires=1h", path, f"{path}{index}")
+        team.owner.run_command("rm", "--purge", path)
+
+    assert b"quota" in result.stderr
+    # A scan can find one snapshot still shared with the file, and another one can be unscanned.
+    assert team.owner.get_report("stat", team.root)["size"] <= 3 * MIB
+
+
 def test_read_only_snapshot_becomes_an_ordinary_one(team):
     paths = team.expand_paths(["./live", "./copy"])
     team.owner.run_command("put", "--parents", "-", f"{paths[0]}/file", stdin=b"1")
