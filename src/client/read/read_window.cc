@@ -42,6 +42,8 @@ constexpr uint64_t kMinChargedBytes = 256 * kKiB;
 
 // One loop receives and verifies several times this rate, but also serves all other operations.
 constexpr double kMinFetchWorkerBytesPerSecond = 400e6;
+// With fewer descriptors, the event loops and idle connections of the workers could take them all.
+constexpr uint64_t kMinFetchWorkerDescriptorLimit = 128;
 
 }  // namespace
 
@@ -93,9 +95,11 @@ ReadWindow::Fetch ReadWindow::StartFetch(DiskId disk_id, uint64_t length) {
   pending_bytes_ += length;
   pending_bytes_by_disk_[disk_id] += length;
   // The workers have connections of their own, so a wide stream changes to them early and once.
-  uses_fetch_workers_ = (uses_fetch_workers_ && IsWide()) ||
-                        (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes &&
-                         GetTargetBytesPerSecond() >= kMinFetchWorkerBytesPerSecond);
+  uses_fetch_workers_ =
+      (uses_fetch_workers_ && IsWide()) ||
+      (rate_.GetDeliveredBytes() >= context_.write_tuning.min_wide_read_bytes &&
+       GetTargetBytesPerSecond() >= kMinFetchWorkerBytesPerSecond &&
+       context_.runtime.GetNetwork().GetDescriptorLimit() >= kMinFetchWorkerDescriptorLimit);
   return {{disk_id, uses_fetch_workers_}, length, rate_.StartRequest(context_.runtime.GetTime())};
 }
 

@@ -40,10 +40,12 @@ absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& sou
                                         const std::optional<LocalFileIdentity>& replaced_file) {
   RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
   BlockingExecutor executor(ClientLoop::FromClient(client), options.transfer.stop_token);
-  LocalPartialFile output(local_path, options.overwrite, replaced_file,
-                          options.transfer.stop_token);
+  std::optional<LocalPartialFile> output(std::in_place, local_path, options.overwrite,
+                                         replaced_file, options.transfer.stop_token);
   ASSIGN_OR_RETURN(FileInfo file, BlockingExecutor::RunTransfer(DownloadToFile(
-                                      {executor, options.transfer}, source, output)));
+                                      {executor, options.transfer}, source, *output)));
+  // Frees a descriptor for the directory, since connections may have taken all others.
+  output.reset();
   if (options.sync_directory) RETURN_IF_ERROR(SyncParentDirectory(local_path));
   return file;
 }
