@@ -65,6 +65,7 @@ With these and wider reads, 64 readers get 3,640 MB/s, and 500 get 2,965 with a 
 | A server with other traffic and a queue of 1 s redirects its first copies, except during a repair | 2.8 to 5.1 | Kept. Servers with a replica had a quarter of the others' rate, but as many segments |
 
 One of the last 24 schedules exceeded 5 s. On real processes, two runs paused for 3.8 and 4.5 s.
+A later sweep over the five racks and six times from 4 to 6.5 s gave 2.7 to 5.6 s, with a median of 3.5, and two of 30 above 5 s. The worst is an expected-failure test.
 
 ## Real processes
 
