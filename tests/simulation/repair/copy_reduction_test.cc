@@ -105,7 +105,7 @@ TEST_F(CopyReductionTest, OlderBackupCopiesTheOneReplicaThatItFinds) {
   CreateBackup();
   ASSERT_TRUE(WaitUntil([&] { return CountDataFiles() == kDataCount; }));
   RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   GetWorld().RunFor(30s);
   ASSERT_TRUE(WaitForRepair(0));
   ExpectFullRedundancy();

@@ -62,7 +62,7 @@ class ParitySpaceTest : public ParityTest {
   }
 
   void ExpectProtectionAfterRestore() {
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptOlderRestore());
     ASSERT_OK(Purge("/data/other"));
     GetWorld().RunFor(2min);
     ASSERT_TRUE(WaitForRepair(0));

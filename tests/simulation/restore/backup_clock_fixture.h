@@ -49,7 +49,7 @@ class BackupClockTest : public RestoreTest {
   bool IsLatestBackupIntactAfterPurge() {
     PurgeFile();
     RestoreBackup("latest");
-    EXPECT_OK(AcceptRestore());
+    EXPECT_OK(AcceptOlderRestore());
     return ReadText("/renamed") == content_.GetView();
   }
 

@@ -59,10 +59,6 @@ class HistoryConfirmationTest : public RestoreTest {
     GetWorld().RunFor(5s);
   }
 
-  absl::Status AcceptWithoutOptions() {
-    return Administer([](auto& request) { request.mutable_accept_restore(); });
-  }
-
   std::vector<SimulatedDisk::Image> images_;
 };
 
@@ -267,10 +263,10 @@ TEST_F(HistoryConfirmationTest, StateBeforeTheLastBackupIsAcceptedOnlyWithTheOpt
   StartNodes(SelectNodes());
 
   RestoreBackup("older");
-  EXPECT_THAT(AcceptWithoutOptions().message(), HasSubstr("--discard-later-backup"));
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--discard-later-backup"));
 
   RestoreBackup("later");
-  ASSERT_OK(AcceptWithoutOptions());
+  ASSERT_OK(AcceptRestore());
   EXPECT_EQ(ReadText("/later"), "text");
 }
 

@@ -29,7 +29,7 @@ class MissedFreezeTest : public RestoreTest, public testing::WithParamInterface<
     StartNodes(SelectNodes());
     WaitUntilFrozen();
     GetWorld().RunFor(options_.master.trash_lifetime);
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptOlderRestore());
     const LogIndex acceptance_index = cluster_->FindLeader()->master->GetLog()->GetAppliedIndex();
     for (int index = 0; GetParam() && index < 1000; ++index) {
       ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%0200d", index))));

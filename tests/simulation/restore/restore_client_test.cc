@@ -55,7 +55,7 @@ TEST_F(RestoreTest, FreezeEndsSessionsAndKeepsTheReplicasOfTheirUploads) {
   CreateBackup("latest");
   RestoreBackup("older");
   EXPECT_THAT(cluster_->FindLeader()->master->GetState()->ListSessionIds(), SizeIs(0));
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   GetWorld().RunFor(1min);
 
   RestoreBackup("latest");

@@ -107,7 +107,7 @@ class RestoreDataTest : public RestoreTest {
     ASSERT_OK(WriteText("/second", "second"));
     CreateBackup("latest");
     RestoreBackup("older");
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptOlderRestore());
   }
 
   void PurgeAcceptedFiles() {
@@ -127,7 +127,7 @@ class RestoreDataTest : public RestoreTest {
     RestoreMasterImages(images);
     StartNodes(SelectNodes(""));
     WaitUntilFrozen();
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptOlderRestore());
   }
 
   void RestoreMasterImages(const std::vector<SimulatedDisk::Image>& images) {
@@ -179,7 +179,7 @@ TEST_F(RestoreDataTest, BackupIsNotReplacedByAStateThatBeganBeforeIt) {
   CreateDirectories("/before", 20);
   CreateBackup();
   RecoverFrom(survivor);
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   CreateDirectories("/after", 200);
   EXPECT_THAT(CreateMasterBackup(*cluster_, "backup").message(),
               HasSubstr("holds state that the masters lack"));
@@ -407,7 +407,7 @@ TEST_F(RestoreDataTest, CompactionKeepsTheFirstBackupThatARecoveredStateLacks) {
   ServerNode& survivor = StopFollower();
   CreateBackup();
   RecoverFrom(survivor);
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   CompactLog();
   GetWorld().RunFor(30s);
   RestoreBackup();
@@ -567,7 +567,7 @@ TEST_F(RestoreDataTest, AcceptingAnOlderBackupKeepsTheBytesOfALaterOne) {
     if (is_chunk_sealed) GetWorld().RunFor(30s);
     CreateBackup("latest" + suffix);
     RestoreBackup("older" + suffix);
-    ASSERT_OK(AcceptRestore());
+    ASSERT_OK(AcceptOlderRestore());
     GetWorld().RunFor(1min);
     EXPECT_EQ(ReadText("/first" + suffix), "first");
     EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
@@ -629,7 +629,7 @@ TEST_F(RestoreDataTest, PurgeAfterAnAcceptanceLeavesAChunkWithAnotherFileOfALate
   ASSERT_OK(client_.RunTask(client_.core->Concatenate({{"/first", {0, 5}}}, {.path = "/copy"})));
   CreateBackup("latest");
   RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   PurgeAcceptedFiles();
 
   RestoreBackup("latest");
@@ -647,7 +647,7 @@ TEST_F(RestoreDataTest, ServerThatMissedTheAcceptanceKeepsItsOpenReplicaWithLate
   const Nodes absent_nodes = SelectNodes(server_name);
   CutPower(absent_nodes);
   RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   ASSERT_OK(Drain(server_name));
   GetWorld().RunFor(options_.master.control.dead_timeout + 1min);
   StartNodes(absent_nodes);
@@ -751,7 +751,7 @@ TEST_F(RestoreDataTest, ReplicasThatGrewAndMovedAreFoundAgain) {
   }
   CreateBackup("latest");
   RestoreBackup("older");
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
   GetWorld().RunFor(30s);
   EXPECT_EQ(ReadText("/before"), "before");
   set_repair_rate(1);

@@ -29,8 +29,12 @@ class RestoreTest : public ControlTest {
     WaitUntilFrozen();
   }
 
-  // Also accepts a state that is older than the last backup.
   absl::Status AcceptRestore() {
+    return Administer([](auto& request) { request.mutable_accept_restore(); });
+  }
+
+  // Also accepts a state that is older than the last backup.
+  absl::Status AcceptOlderRestore() {
     return Administer(
         [&](auto& request) { request.mutable_accept_restore()->set_discards_later_backup(true); });
   }

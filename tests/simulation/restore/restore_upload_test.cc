@@ -70,7 +70,7 @@ class RestoredUploadTest : public RestoreTest {
     ASSERT_NO_FATAL_FAILURE(BackUpUpload(is_deleted));
     CutPower(is_deleted ? Nodes{holders_.front()} : holders_);
     RestoreBackup();
-    ASSERT_OK(is_deleted ? AcceptRestore() : AcceptWithoutQuorum());
+    ASSERT_OK(is_deleted ? AcceptOlderRestore() : AcceptWithoutQuorum());
     GetWorld().RunFor(20s);
   }
 
@@ -110,7 +110,7 @@ TEST_F(RestoredUploadTest, PublicationThatBeginsDuringTheFreezeFindsTheDeletion)
   const auto result = StartTask(client_.process->GetRuntime(), PublishStaged());
   GetWorld().RunFor(5s);
 
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
 
   EXPECT_TRUE(absl::IsDataLoss(client_.RunTask(result.TakeValue()).value_or(FileInfo()).status()));
 }
@@ -133,7 +133,7 @@ TEST_F(RestoredUploadTest, PublicationThatWasCheckedBeforeTheRestoreIsRefused) {
   client.process->Pause();
   ASSERT_NO_FATAL_FAILURE(DeleteUpload());
   RestoreBackup();
-  ASSERT_OK(AcceptRestore());
+  ASSERT_OK(AcceptOlderRestore());
 
   client.process->Resume();
 
