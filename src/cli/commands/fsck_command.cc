@@ -132,9 +132,9 @@ class FsckReport {
                  {"lost_files", lost_count_},
                  {"affected_files", affected_files_}});
     } else {
-      PrintLine(absl::StrFormat("Parity: %s recoverable, %s without parity",
-                                FormatCount(recoverable_count_, "file"),
-                                FormatSize(bytes_without_parity_)));
+      PrintLine(absl::StrFormat(
+          "Parity: %s recoverable, %s without parity; only the scrub verifies parity chunks",
+          FormatCount(recoverable_count_, "file"), FormatSize(bytes_without_parity_)));
       PrintLine(
           absl::StrFormat("Checked %s (%s): %d under-replicated, %d unavailable, %d with lost data",
                           FormatCount(file_count_, "file"), FormatSize(total_bytes_),
@@ -213,7 +213,8 @@ void AddFsckCommand(Command& root) {
   Command& command = root.AddCommand("fsck", "Find files with missing or damaged replicas");
   const auto& path =
       command.AddArgument("PATH", "File or directory, with its trash and uploads (default /)", "/");
-  const auto& is_deep = command.AddFlag("--deep", "Read and verify every replica now");
+  const auto& is_deep =
+      command.AddFlag("--deep", "Read and verify every replica now, but no parity");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) {
     return CheckPath(client, path, {.verify_data = is_deep}, is_json);
