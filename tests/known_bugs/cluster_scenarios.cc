@@ -10,6 +10,7 @@
 #include "simulation/harness/silent_rack_fixture.h"
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/repair/last_replica_fixture.h"
+#include "simulation/restore/backup_clock_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -58,6 +59,34 @@ TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
 
 TEST_F(SilentRackTest, SilentRackBesideReadersOnFullLinks) {
   RecordProperty("max_wait_seconds", absl::StrCat(MeasureMaxWaitSeconds(/*rack_index=*/2)));
+}
+
+TEST_F(ClusterScenario, ReadersBesideASlowCacheServer) {
+  options_.chunkservers_per_rack = 3;
+  options_.use_encryption = false;
+  options_.bandwidth.host_bandwidth = 25'000'000;
+  options_.master.chunk_bytes = 32 * kMiB;
+  StartCluster(30);
+  const auto measure_max_wait = [&] {
+    const ReaderCrowd::Outcome outcome =
+        ReaderCrowd(*cluster_, 20, "/data/file", content_).WaitForReaders();
+    EXPECT_OK(outcome.status);
+    return ToSeconds(outcome.max_wait);
+  };
+  ASSERT_LT(measure_max_wait(), 3.5);
+  GetWorld().RunFor(1min);
+
+  Nodes nodes = SelectNodes();
+  std::erase_if(nodes, [](ServerNode* node) { return !ListReplicas({node}).empty(); });
+  nodes.front()->host->GetInterface().egress.bytes_per_second = 1'000'000;
+  RecordProperty("max_wait_seconds", absl::StrCat(measure_max_wait()));
+}
+
+using BackupClockScenario = BackupClockTest;
+
+TEST_F(BackupClockScenario, OlderBackupWithALaterTime) {
+  RestoreBackupWithFutureTime();
+  RecordProperty("accepted_count", AcceptRestore().ok() ? 1 : 0);
 }
 
 class RefusedPublicationScenario : public ClusterScenario {

@@ -91,3 +91,17 @@ def test_reads_on_full_links_leave_a_silent_rack_within_five_seconds(measure_sce
     """Not strict, because most changes alter the schedule."""
     seconds = measure_scenario("SilentRackBesideReadersOnFullLinks", "max_wait_seconds")
     check_promise(seconds <= 5, f"a reader waited for {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_readers_do_not_wait_for_a_slow_cache_server(measure_scenario):
+    """Not strict, as it depends on the schedule. The scenario first passes with a normal link."""
+    seconds = measure_scenario("ReadersBesideASlowCacheServer", "max_wait_seconds")
+    check_promise(seconds < 3.5, f"a reader waited for {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_older_backup_with_a_later_time_needs_the_option(measure_scenario):
+    """StateBeforeTheLastBackupIsAcceptedOnlyWithTheOption is the same with correct clocks."""
+    accepted_count = measure_scenario("OlderBackupWithALaterTime", "accepted_count")
+    check_promise(accepted_count == 0, "the older backup was accepted without the option")

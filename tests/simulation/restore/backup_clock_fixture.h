@@ -25,13 +25,17 @@ class BackupClockTest : public RestoreTest {
   }
 
   // Only the backup "latest" has the path "/renamed".
-  void AcceptBackupWithFutureTime() {
+  void RestoreBackupWithFutureTime() {
     StartCluster(1);
     RunWithFastClock([&] { CreateBackup("older"); });
     ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/renamed")));
     CreateBackup("latest");
     RestoreBackup("older");
-    ASSERT_OK(AcceptRestore());
+  }
+
+  void AcceptBackupWithFutureTime() {
+    RestoreBackupWithFutureTime();
+    ASSERT_OK(AcceptOlderRestore());
   }
 
   void RestartMastersFromSnapshot() {
