@@ -23,6 +23,29 @@ The rates include the end of the repair, when few tasks are left. In its middle 
 - A task keeps its rate, so it starts only with 70% of the full one. The shared rate queue starts at 30%, and blocked all other rebuilds while it waited for one destination.
 - **Not built:** decoding both lost members of a stripe from one read. It would nearly double the rate on ten racks, but a repair task has one destination and one chunk.
 
+### At the size of the scenario
+
+`parity_benchmark 450 --cold --chunk-mib 32 --file-mib 1152 --seconds 900 --seed N` at 91fa47cf converts 36 GiB and rebuilds 180 chunks.
+
+| Seed | Conversion, MB/s | Repair, s | MB/s | p99, ms | Longest read, s |
+|---|---|---|---|---|---|
+| 1 | 94 | 129 | 46.8 | 656 | 5.0 |
+| 2 | 92 | 118 | 51.2 | 713 | 4.9 |
+| 3 | 93 | 128 | 47.2 | 682 | 5.1 |
+
+Each run writes 53 to 55 MB/s between its first and last 20 s, in rounds of about 26 chunks. In seed 1 a single chunk was left after 120 s, and prolonged the repair by 7%.
+A round takes about 16 s instead of the 14.3 that a link allows. That is the disks' limit: 13 transfers of 32 MiB in windows of 3.4 MiB take 16.4 s of a quarter of a disk's time (calculated).
+
+Larger windows were therefore tried, in the same memory, with 12 GiB in chunks of 16 MiB and no clients. The peak share of a link was 22.5% or less.
+
+| Windows | Repair, s | MB/s |
+|---|---|---|
+| **As built** | 42 | 47.9 |
+| 1.33 times as large | 41 | 48.7 |
+| 1.7 times | 41 | 48.3 |
+
+The gain equals the resolution of the measurement, so they were not kept. Raising the rates of the last tasks was not built: it would save a part of one task's time, which matters only in a repair of a few rounds.
+
 ## Degraded reads
 
 One decoder would need 0.46 s to receive 13 times 4 MiB, and a quarter of the reads would wait for another (calculated). The client therefore sends 1 MiB to each of four decoders. They choose the same members, so a disk can

@@ -77,3 +77,24 @@ One run on emulated disks, with 6 GiB on a busy machine, had 88 MB/s. These rows
 
 Each disk enforces the cap itself, so oversubscribing it is safe for clients. But a drain or repair would get less than its reserved rate, and the guard against that removed the gain, probably because a conversion
 moves replicas all the time. None of the variants was kept. Not tried: a priority for copies in the disk's queue, which would make the guard unnecessary; and a reduction that skips parity which was verified minutes ago, which saves a tenth.
+
+### Where the time goes
+
+The ends of a short run are not the cause: 36 GiB in chunks of 32 MiB convert at 92 to 94 MB/s. These are the sums over all requests of `parity_benchmark 0 --cold --chunk-mib 8 --file-mib 256`, which took 98 s.
+
+| Request | Waits for its rate, s | Holds it, s | Needs at that rate, s | Mean rate, MB/s |
+|---|---|---|---|---|
+| Encoding | 167 | 1,519 | 1,147 | 7.5 |
+| Copy of parity | 103 | 519 | 433 | 8.5 |
+| Verification | 147 | 1,080 | 1,052 | 8.2 |
+| Read for the reduction | 230 | 687 | 685 | 19.0 |
+
+Requests rarely wait. They start at half of their allowed rate, because each gets what its busiest source has left, and only 54% of the disks' budget is reserved (calculated). Smaller and more numerous requests hardly change that:
+
+| Variant | MB/s |
+|---|---|
+| **As built** | 88 |
+| 12 reductions at once, whose reads take a quarter of a disk's budget | 87 |
+| Also 2.5 jobs for each server, and copies at half the rate | 92 |
+
+Neither was kept. The target needs 68% of that budget in transfers, and so probably a single read that serves both the verification and the reduction. That would change what proves a kept replica.
