@@ -47,6 +47,7 @@ class FileStreamReader : public StreamReader,
       status_ = std::move(status);
       result.data = {};
     }
+    buffered_bytes_ -= run.pieces.front().length;
     run.pieces.pop_front();
     read_offset_ += result.data.size();
     if (status_.ok()) {
@@ -102,7 +103,7 @@ class FileStreamReader : public StreamReader,
 
   bool TryAddRun() {
     const uint64_t offset = runs_.empty() ? read_offset_ : runs_.back().end_offset;
-    if (offset == end_offset_ || offset - read_offset_ >= window_.GetWindowBytes() ||
+    if (offset == end_offset_ || offset - read_offset_ >= window_.GetLeadBytes(UINT64_MAX) ||
         runs_.size() >= (window_.IsWide() ? kMaxWideRunCount : kMaxNarrowRunCount)) {
       return false;
     }
@@ -138,8 +139,11 @@ class FileStreamReader : public StreamReader,
     while (run.fetch_offset < run.end_offset) {
       const uint64_t distance = run.fetch_offset - read_offset_;
       const bool is_near = distance < window_.GetNarrowWindowBytes();
-      const bool may_use_wide_memory = window_.IsWide() && distance < window_.GetWindowBytes();
-      if (!(is_near || may_use_wide_memory) || !window_.HasCapacity()) return false;
+      const bool has_wide_window = window_.IsWide() && buffered_bytes_ < window_.GetWindowBytes();
+      if (!(is_near || has_wide_window) || !window_.HasCapacity()) return false;
+      const bool may_use_wide_memory =
+          has_wide_window && distance < window_.GetLeadBytes(run.end_offset - run.fetch_offset);
+      if (!(is_near || may_use_wide_memory)) return true;
       // Zeros need no early start.
       if (run.IsHole() && !is_near) return true;
       const std::optional<DiskId> disk_id = window_.ChooseDisk(*run.extent);
@@ -180,6 +184,7 @@ class FileStreamReader : public StreamReader,
                                                ticket_, {run.fetch_offset, length}, fetch));
     run.pieces.push_back({length, std::move(memory), std::move(result)});
     run.fetch_offset += length;
+    buffered_bytes_ += length;
   }
 
   // `fetch` is empty for a hole.
@@ -240,6 +245,8 @@ class FileStreamReader : public StreamReader,
   uint64_t read_offset_;
   // Consecutive, from `read_offset_` on.
   std::deque<Run> runs_;
+  // The total length of the pieces in `runs_`.
+  uint64_t buffered_bytes_ = 0;
   ReadWindow window_;
   // Set only during StartFirstWindow().
   RequestAdmitter::Ticket ticket_;

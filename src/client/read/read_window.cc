@@ -25,6 +25,11 @@ constexpr uint64_t kMinLargePieceWindowBytes = 2 * kMaxFrameBytes;
 // A repair leaves a spinning disk about 0.6 of its bandwidth for pieces that each need a seek.
 constexpr double kMinDiskUtilization = 0.5;
 
+// A stream of this width has the rate that the three replicas of one extent can deliver. A wider
+// one must start long extents earlier than short ones. See journal/wide-transfers.md.
+constexpr uint64_t kExtentWidth = 5;
+constexpr uint64_t kMaxLeadFactor = 3;
+
 // A new stream is sized for a multiple of its rate, or it would need four round trips to reach ten
 // disks. That gain falls to one at kStartBytesFactor times WriteTuning::min_wide_read_bytes.
 constexpr double kMaxStartGain = 4;
@@ -47,6 +52,14 @@ constexpr uint64_t kMinFetchWorkerDescriptorLimit = 128;
 
 }  // namespace
 
+uint64_t ComputeLeadBytes(uint64_t window_bytes, size_t width, uint64_t remaining_bytes) {
+  // For each byte that one extent delivers, the application takes this many more.
+  const uint64_t factor = std::clamp<uint64_t>(width / kExtentWidth, 1, kMaxLeadFactor + 1) - 1;
+  // Longer remainders start earlier, in the memory that shorter ones free by starting later.
+  return window_bytes - factor * window_bytes / (2 * kMaxLeadFactor) +
+         factor * std::min(remaining_bytes, window_bytes);
+}
+
 ReadWindow::ReadWindow(ClientContext& context)
     : context_(context), window_bytes_(kInitialWindowBytes) {
   ++context_.memory.read_stream_count;
@@ -60,6 +73,10 @@ ReadWindow::~ReadWindow() {
 uint64_t ReadWindow::GetWindowBytes() const {
   // Pieces hold their memory while they wait for ClientConfig::max_bytes_per_second.
   return std::min(window_bytes_, 2 * context_.GetStepBytes(window_bytes_));
+}
+
+uint64_t ReadWindow::GetLeadBytes(uint64_t remaining_bytes) const {
+  return ComputeLeadBytes(GetWindowBytes(), width_, remaining_bytes);
 }
 
 uint64_t ReadWindow::GetNarrowWindowBytes() const {

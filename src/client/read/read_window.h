@@ -10,6 +10,10 @@
 
 namespace rackfs {
 
+// Returns the distance from the application's offset within which a stream of `width` disks starts
+// the next piece of an extent that has `remaining_bytes` to request.
+uint64_t ComputeLeadBytes(uint64_t window_bytes, size_t width, uint64_t remaining_bytes);
+
 // Decides how far one stream reads ahead, in which pieces, and from which disks. A narrow stream
 // reads in file order, from one disk at a time. A wide stream keeps several disks busy, for which
 // it also reads later extents before the present one is complete.
@@ -30,9 +34,11 @@ class ReadWindow {
 
   bool IsWide() const { return width_ > 1; }
 
+  // Returns the bytes that a wide stream may buffer.
+  uint64_t GetWindowBytes() const;
   // Return the distance from the application's offset within which a piece may start, with and
   // without MemoryBudget::wide_transfer_bytes.
-  uint64_t GetWindowBytes() const;
+  uint64_t GetLeadBytes(uint64_t remaining_bytes) const;
   uint64_t GetNarrowWindowBytes() const;
 
   uint64_t GetMaxPieceBytes() const;
