@@ -29,16 +29,19 @@ void ActiveCopysets::SetUnprotectedChunkCount(std::optional<uint64_t> chunk_coun
   policy_.SetUnprotectedChunkCount(chunk_count);
   const size_t set_count = chunk_count ? SpreadCapacity(catalog_).GetDisjointSetCount() : 0;
   base_count_ = set_count < kMinBaseCount ? 0 : std::min(set_count, kMaxBaseCount);
-  entries_.resize(std::max(entries_.size(), base_count_));
+  while (entries_.size() < base_count_) AppendEntry();
 }
 
 absl::StatusOr<ActiveCopysets::Placement> ActiveCopysets::ChoosePlacement(
     TimePoint now, uint64_t chunk_bytes, std::span<const DiskIndex> avoided_disks,
     std::optional<RackIndex> writer_rack) {
+  chunk_rate_.AddAmount(now, 1);
   const size_t attempt_count = base_count_ > 0 && catalog_.AcceptsNewChunks() ? kMaxEntryCount : 0;
   for (size_t attempt = 0; attempt < attempt_count; ++attempt) {
+    if (attempt >= base_count_) attempt = FindAvailableEntry(attempt, now);
+    if (attempt == kMaxEntryCount) break;
     const size_t index = attempt < base_count_ ? next_base_index_++ % base_count_ : attempt;
-    if (index == entries_.size()) entries_.emplace_back();
+    if (index == entries_.size()) AppendEntry();
     if (std::optional<Placement> placement =
             TryEntry(entries_[index], now, chunk_bytes, avoided_disks)) {
       policy_.OrderChain(*placement, writer_rack);
@@ -47,7 +50,24 @@ absl::StatusOr<ActiveCopysets::Placement> ActiveCopysets::ChoosePlacement(
     // The policy has failed.
     if (entries_[index].remaining_bytes <= 0 && entries_[index].next_use_time <= now) break;
   }
-  return policy_.ChoosePlacement(avoided_disks, writer_rack);
+  return policy_.ChoosePlacement(avoided_disks, writer_rack, chunk_rate_.GetValue(now));
+}
+
+size_t ActiveCopysets::FindAvailableEntry(size_t first_index, TimePoint now) {
+  while (!busy_indexes_.empty() && busy_indexes_.begin()->first <= now) {
+    candidate_indexes_.insert(busy_indexes_.extract(busy_indexes_.begin()).value().second);
+  }
+  for (auto index = candidate_indexes_.lower_bound(first_index); index != candidate_indexes_.end();
+       index = candidate_indexes_.erase(index)) {
+    if (entries_[*index].next_use_time <= now) return *index;
+    busy_indexes_.emplace(entries_[*index].next_use_time, *index);
+  }
+  return entries_.size();
+}
+
+void ActiveCopysets::AppendEntry() {
+  candidate_indexes_.insert(entries_.size());
+  entries_.emplace_back();
 }
 
 std::optional<ActiveCopysets::Placement> ActiveCopysets::TryEntry(
@@ -58,7 +78,7 @@ std::optional<ActiveCopysets::Placement> ActiveCopysets::TryEntry(
   const bool is_new = !placement;
   if (is_new) {
     entry.remaining_bytes = 0;
-    const absl::StatusOr<Placement> new_placement = ChooseNewSet(avoided_disks);
+    const absl::StatusOr<Placement> new_placement = ChooseNewSet(now, avoided_disks);
     if (!new_placement.ok()) return std::nullopt;
     placement = entry.disks = *new_placement;
   } else if (std::ranges::find_first_of(*placement, avoided_disks) != placement->end()) {
@@ -82,17 +102,19 @@ std::optional<ActiveCopysets::Placement> ActiveCopysets::TryEntry(
 }
 
 absl::StatusOr<ActiveCopysets::Placement> ActiveCopysets::ChooseNewSet(
-    std::span<const DiskIndex> avoided_disks) {
+    TimePoint now, std::span<const DiskIndex> avoided_disks) {
   absl::flat_hash_map<ServerIndex, size_t> set_counts;
   for (const Entry& entry : std::span(entries_).first(base_count_)) {
     if (entry.remaining_bytes <= 0) continue;
     for (const DiskIndex disk : entry.disks) ++set_counts[catalog_.GetDisk(disk).server];
   }
-  return policy_.ChooseAcceptedPlacement(avoided_disks, std::nullopt, [&](const DiskList& disks) {
+  const auto has_spare_servers = [&](const DiskList& disks) {
     return std::ranges::all_of(disks, [&](DiskIndex disk) {
       return set_counts[catalog_.GetDisk(disk).server] < kMaxBaseSetsPerServer;
     });
-  });
+  };
+  return policy_.ChooseAcceptedPlacement(avoided_disks, std::nullopt, has_spare_servers,
+                                         chunk_rate_.GetValue(now));
 }
 
 std::optional<ActiveCopysets::Placement> ActiveCopysets::ChooseDisks(const Entry& entry) const {

@@ -4,8 +4,12 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include <absl/container/btree_set.h>
+
+#include "common/decaying_sum.h"
 #include "master/control/placement/placement_policy.h"
 
 namespace rackfs {
@@ -43,10 +47,14 @@ class ActiveCopysets {
     TimePoint next_use_time;
   };
 
+  // Returns the index of the first entry from `first_index` on that is below its write rate, or the
+  // number of entries if there is none.
+  size_t FindAvailableEntry(size_t first_index, TimePoint now);
+  void AppendEntry();
   // Returns nullopt if the entry is at its write rate, or cannot serve this writer.
   std::optional<Placement> TryEntry(Entry& entry, TimePoint now, uint64_t chunk_bytes,
                                     std::span<const DiskIndex> avoided_disks);
-  absl::StatusOr<Placement> ChooseNewSet(std::span<const DiskIndex> avoided_disks);
+  absl::StatusOr<Placement> ChooseNewSet(TimePoint now, std::span<const DiskIndex> avoided_disks);
   // Returns the least loaded disk of each server, or nullopt if the servers are no longer suitable.
   std::optional<Placement> ChooseDisks(const Entry& entry) const;
   DiskList ListWritableDisksOfServer(DiskIndex disk) const;
@@ -57,6 +65,11 @@ class ActiveCopysets {
   size_t base_count_ = 0;
   size_t next_base_index_ = 0;
   std::vector<Entry> entries_;
+  // Each index of `entries_` is in one of these two. An entry of the first may have become busy,
+  // and one of the second is busy at least until its time.
+  absl::btree_set<size_t> candidate_indexes_;
+  absl::btree_set<std::pair<TimePoint, size_t>> busy_indexes_;
+  DecayingSum chunk_rate_;
 };
 
 }  // namespace rackfs

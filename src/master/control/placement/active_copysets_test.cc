@@ -92,6 +92,22 @@ TEST_F(ActiveCopysetsTest, SmallClusterAndClusterWithoutParityUseAllCopysets) {
   EXPECT_GT(PlaceChunks(1000, 1e9), 900);
 }
 
+TEST_F(ActiveCopysetsTest, BurstOfAllocationsShortensTheSearchUntilItEnds) {
+  CreateCluster(100);
+  copysets_->SetUnprotectedChunkCount(std::nullopt);
+  const auto count_rounds = [&](size_t chunk_count, double chunks_per_second) {
+    const uint64_t initial_count = model_->GetPlacement().GetRoundCount();
+    PlaceChunks(chunk_count, chunks_per_second * kChunkBytes);
+    return model_->GetPlacement().GetRoundCount() - initial_count;
+  };
+  // Afterwards every disk has open chunks, so no round finds an idle copyset.
+  count_rounds(30'000, 30'000);
+
+  EXPECT_EQ(count_rounds(1000, 30'000), 1000);
+  now_ += 10s;
+  EXPECT_EQ(count_rounds(100, 900), 3200);
+}
+
 TEST_F(ActiveCopysetsTest, ScatterIsWideOnlyWhileFewChunksLackParity) {
   CreateCluster(400);
   EXPECT_EQ(model_->GetPlacement().GetScatterWidth(), 1000);

@@ -74,7 +74,7 @@ uint64_t PlacementPolicy::GetNarrowScatterWidth() const {
 
 absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChooseAcceptedPlacement(
     std::span<const DiskIndex> avoided_disks, std::optional<RackIndex> writer_rack,
-    CopysetPredicate is_accepted) {
+    CopysetPredicate is_accepted, double chunks_per_second) {
   RETURN_IF_ERROR(CheckWritableRacks());
   if (!catalog_.AcceptsNewChunks()) return MakeZoneError();
   const auto is_idle = [&](DiskIndex disk) {
@@ -88,9 +88,11 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChooseAcceptedPlacem
            (writer_rack && HasLocalSpace(copyset, *writer_rack) ? kLocalLoadFactor : 1);
   };
   DiskList disks;
-  for (size_t round = 0;
-       round < options_.max_round_count && (disks.empty() || !std::ranges::all_of(disks, is_idle));
-       ++round) {
+  for (size_t round = 0; round < options_.max_round_count; ++round) {
+    const bool exceeds_round_rate =
+        static_cast<double>(round + 1) * chunks_per_second > options_.max_rounds_per_second;
+    if (!disks.empty() && (exceeds_round_rate || std::ranges::all_of(disks, is_idle))) break;
+    ++round_count_;
     DiskList copyset;
     if (has_local_disks && round % 2 == 0) {
       copyset =

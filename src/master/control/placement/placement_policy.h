@@ -35,6 +35,9 @@ class PlacementPolicy {
     // `acceptable_wait`, the choice is repeated, up to this many times in all, and the least load
     // wins. See journal/load-aware-choice.md and journal/write-credits.md.
     size_t max_round_count = 32;
+    // Bounds the rounds of all new chunks together to about a tenth of the leader's event loop.
+    // Writers answer a delay with more open chunks, so a longer search would prolong the delay.
+    double max_rounds_per_second = 32'000;
     Duration acceptable_wait = 10ms;
     // A wait for the transfer of this many bytes doubles the load of a disk.
     double base_queue_bytes = 15e6;
@@ -61,17 +64,23 @@ class PlacementPolicy {
   // Returns three writable disks in three racks, and in as many zones as it can. It uses
   // `avoided_disks` only if it must. Returns Unavailable with kTooFewRacks or ResourceExhausted
   // with kNoSpace. It prefers a copyset with a disk in `writer_rack`, which then comes first. The
-  // order is otherwise random.
+  // order is otherwise random. It compares fewer copysets if `chunks_per_second`, the recent rate
+  // of placements, is high.
   absl::StatusOr<Placement> ChoosePlacement(std::span<const DiskIndex> avoided_disks,
-                                            std::optional<RackIndex> writer_rack = {}) {
-    return ChooseAcceptedPlacement(avoided_disks, writer_rack,
-                                   [](const DiskList&) { return true; });
+                                            std::optional<RackIndex> writer_rack = {},
+                                            double chunks_per_second = 0) {
+    return ChooseAcceptedPlacement(
+        avoided_disks, writer_rack, [](const DiskList&) { return true; }, chunks_per_second);
   }
 
   // The same, but it prefers a copyset for which `is_accepted` holds to every other.
   absl::StatusOr<Placement> ChooseAcceptedPlacement(std::span<const DiskIndex> avoided_disks,
                                                     std::optional<RackIndex> writer_rack,
-                                                    CopysetPredicate is_accepted);
+                                                    CopysetPredicate is_accepted,
+                                                    double chunks_per_second = 0);
+
+  // The rounds of all placements so far.
+  uint64_t GetRoundCount() const { return round_count_; }
 
   // Shuffles `placement`, except that a disk in `writer_rack` comes first.
   void OrderChain(Placement& placement, std::optional<RackIndex> writer_rack);
@@ -126,6 +135,7 @@ class PlacementPolicy {
   const Options options_;
   std::mt19937_64 random_;
   bool is_wide_ = false;
+  uint64_t round_count_ = 0;
 };
 
 }  // namespace rackfs
