@@ -42,6 +42,36 @@ TEST_F(MassRestartTest, WaitForTheReconciliationStartsNoCopy) {
   EXPECT_EQ(ListReplicas(SelectNodes()), replicas);
 }
 
+TEST_F(MassRestartTest, WaitForTheRegistrationCausesNoDeathOrHandover) {
+  options_.chunkservers_per_rack = 20;
+  options_.master.control.max_registration_count = 1;
+  StartCluster(4);
+  GetWorld().GetNetwork().GetConditions().min_latency = 150ms;
+  GetWorld().GetNetwork().GetConditions().max_latency = 150ms;
+  const ServerNode* leader = cluster_->FindLeader();
+  const ServerTable& servers = leader->master->GetState()->GetClusterState().GetServers();
+  std::set<uint64_t> old_boot_ids;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    old_boot_ids.insert(servers.GetServer(index).boot_id);
+  }
+  const TimePoint start_time = GetWorld().GetTime();
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+
+  for (bool is_registered = false; !is_registered;) {
+    ASSERT_LT(GetWorld().GetTime(), start_time + 5min);
+    GetWorld().RunFor(100ms);
+    ASSERT_EQ(cluster_->FindLeader(), leader);
+    is_registered = true;
+    for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+      const ServerRecord& server = servers.GetServer(index);
+      ASSERT_FALSE(server.is_dead) << "server=" << server.name;
+      is_registered &= !old_boot_ids.contains(server.boot_id);
+    }
+  }
+  EXPECT_GT(GetWorld().GetTime() - start_time, options_.master.control.GetFailureTimeout() + 5s);
+}
+
 TEST_F(MassRestartTest, DisksOfAServerAreReconciledConcurrently) {
   options_.chunkservers_per_rack = 1;
   options_.disks_per_chunkserver = 36;

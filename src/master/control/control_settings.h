@@ -37,6 +37,8 @@ struct ControlSettings {
 
   // The limit of connections to chunkservers. Not a setting: it follows from MasterOptions.
   size_t max_connection_count = SIZE_MAX;
+  // The servers that are registered at one time.
+  size_t max_registration_count = 64;
   // The servers whose digests, and the disks whose listings, are compared at one time.
   size_t max_reconciliation_count = 64;
 

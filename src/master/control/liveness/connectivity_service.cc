@@ -61,9 +61,15 @@ Task<absl::StatusOr<Message<proto::AbstainResponse>>> ConnectivityService::Handl
 Task<bool> ConnectivityService::ProbeServer(std::string name) {
   const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.FindRecentHeartbeat(name);
   if (heartbeat == nullptr) co_return false;
-  const auto reply = co_await chunkserver_client_.Call(
-      kGetRegistrationMethod, heartbeat->address(), {},
-      {.deadline = runtime_.GetTime() + settings_.handover.probe_timeout});
+  const CallOptions options = {.deadline = runtime_.GetTime() + settings_.handover.probe_timeout};
+  auto reply =
+      co_await chunkserver_client_.Call(kGetRegistrationMethod, heartbeat->address(), {}, options);
+  // The call may have used a connection from before a restart of the server, which only the leader
+  // has.
+  if (absl::IsUnavailable(reply.status())) {
+    reply = co_await chunkserver_client_.Call(kGetRegistrationMethod, heartbeat->address(), {},
+                                              options);
+  }
   co_return reply.ok() && reply->header.name() == name;
 }
 

@@ -169,6 +169,8 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   disk_times_.resize(context_.GetServers().GetDiskCount());
   const ServerRecord& record = context_.GetServers().GetServer(server_index);
   Server& server = servers_[server_index];
+  // AcceptHeartbeat() requests a registration, which then always waits.
+  const bool is_registration_waiting = registrar_.IsWaiting(record.name);
   server.is_reachable = !record.is_removed && AcceptHeartbeat(server_index);
 
   const bool is_failing = server.is_reachable && IsFailingRequests(server_index);
@@ -177,10 +179,7 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
     ProbeServer(server);
   }
   server.is_live = server.is_reachable && !is_failing && !server.heartbeat->is_stalled();
-
-  const bool is_replaced =
-      !server.is_reachable && context_.AllowsChanges() && IsHeard(server_index);
-  server.replaced_time = TrackDuration(is_replaced, context_.GetTime(), server.replaced_since);
+  TrackReplacement(server_index, is_registration_waiting);
 
   if (IsDeathDue(server_index)) death_queue_.Schedule(server_index);
   dying_servers_.erase(server_index);
@@ -206,6 +205,19 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
                         const DiskView& view = context_.GetCatalog().GetDisk(disk_index);
                         return view.condition == DiskCondition::kHealthy || view.is_reconciling;
                       });
+}
+
+void ServerMonitor::TrackReplacement(ServerIndex server_index, bool is_registration_waiting) {
+  Server& server = servers_[server_index];
+  if (server.is_reachable || !context_.AllowsChanges() || !IsHeard(server_index)) {
+    server.replaced_refresh_time.reset();
+    server.replaced_time = {};
+    return;
+  }
+  const TimePoint now = context_.GetTime();
+  const TimePoint previous_time = std::exchange(server.replaced_refresh_time, now).value_or(now);
+  // After a mass restart, the backlog of the leader would otherwise cause deaths of live servers.
+  if (!is_registration_waiting) server.replaced_time += now - previous_time;
 }
 
 bool ServerMonitor::IsHeard(ServerIndex server_index) const {

@@ -64,8 +64,9 @@ class ServerMonitor {
     bool is_live = false;
     // The server is live, has no findings, and all its disks are healthy or being reconciled.
     bool is_settled = false;
-    // Set while heartbeats arrive from a boot that has not been registered.
-    std::optional<TimePoint> replaced_since;
+    // While heartbeats arrive from a boot that has not been registered: the time of the previous
+    // refresh, and the duration of that state without the wait for other registrations.
+    std::optional<TimePoint> replaced_refresh_time;
     Duration replaced_time{};
     TimePoint probe_time = TimePoint::min();
   };
@@ -89,6 +90,7 @@ class ServerMonitor {
   // False if only a new heartbeat, silence or a logged change could alter the views of the server.
   bool NeedsRefresh(ServerIndex server_index);
   void RefreshServer(ServerIndex server_index);
+  void TrackReplacement(ServerIndex server_index, bool is_registration_waiting);
   bool IsHeard(ServerIndex server_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server, const proto::DiskHealth* health);

@@ -12,7 +12,6 @@
 namespace rackfs {
 namespace {
 
-constexpr size_t kMaxConcurrentRegistrations = 64;
 constexpr Duration kRegistrationTimeout = 3s;
 
 // A refused boot is examined again after this time.
@@ -53,7 +52,7 @@ bool IsBootRemoved(const ServerTable& servers, const std::string& name, uint64_t
 ServerRegistrar::ServerRegistrar(LeaderContext& context, RollbackDetector& rollback_detector)
     : context_(context),
       rollback_detector_(rollback_detector),
-      queue_(context, kMaxConcurrentRegistrations,
+      queue_(context, context.settings.max_registration_count,
              [this](std::string name) { return RegisterServer(std::move(name)); }) {}
 
 void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {

@@ -54,6 +54,9 @@ class ServerRegistrar {
   // was reachable and is being asked.
   bool IsClone(const proto::Heartbeat& heartbeat) const;
 
+  // True if the registration of `name` is due, but has to wait for those of other servers.
+  bool IsWaiting(const std::string& name) const { return queue_.IsWaiting(name); }
+
  private:
   // A server name and a boot id.
   using Boot = std::pair<std::string, uint64_t>;
