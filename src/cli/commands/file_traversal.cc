@@ -1,6 +1,7 @@
 #include "cli/commands/file_traversal.h"
 
-#include <deque>
+#include <list>
+#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -17,7 +18,21 @@ namespace {
 // The subdirectories of one page that are being listed at a time.
 constexpr size_t kMaxPendingListingCount = 8;
 
-using PendingPage = Future<absl::StatusOr<proto::QueryResponse>>;
+// One requested page of a directory.
+struct Listing {
+  bool IsReady() const { return page || future.WaitFor(std::chrono::nanoseconds::zero()); }
+
+  const absl::StatusOr<proto::QueryResponse>& WaitForPage() {
+    if (!page) page = future.Get();
+    return *page;
+  }
+
+  Future<absl::StatusOr<proto::QueryResponse>> future;
+  std::optional<absl::StatusOr<proto::QueryResponse>> page;
+  // The first pages of the unvisited subdirectories before `next_entry_index`.
+  std::list<Listing> subdirectories;
+  int next_entry_index = 0;
+};
 
 std::optional<FileCheck> DecodeCheck(const proto::FileInfo& entry) {
   if (!entry.is_intact()) return std::nullopt;
@@ -109,17 +124,27 @@ class FileTraversal {
     return WalkDirectory(name, root.file_id, RequestPage(root.file_id));
   }
 
-  PendingPage RequestPage(uint64_t directory_id, std::string start_after = "") {
+  Listing RequestPage(uint64_t directory_id, std::string start_after = "") {
     proto::ListDirectory listing;
     listing.set_directory_id(directory_id);
     listing.set_start_after(std::move(start_after));
     listing.set_checks_replicas(true);
-    return QueryDirectory(client_, std::move(listing));
+    return {.future = QueryDirectory(client_, std::move(listing))};
   }
 
-  absl::Status WalkDirectory(const FileName& name, uint64_t directory_id, PendingPage first_page) {
-    for (std::optional<PendingPage> next_page = std::move(first_page); next_page;) {
-      const auto page = std::exchange(next_page, std::nullopt)->Get();
+  void RequestSubdirectories(Listing& listing, size_t max_count) {
+    const auto& page = listing.WaitForPage();
+    while (page.ok() && listing.next_entry_index < page->entries_size() &&
+           listing.subdirectories.size() < max_count) {
+      const proto::FileInfo& entry = page->entries(listing.next_entry_index++);
+      if (entry.is_directory()) listing.subdirectories.push_back(RequestPage(entry.file_id()));
+    }
+  }
+
+  absl::Status WalkDirectory(const FileName& name, uint64_t directory_id, Listing first_page) {
+    for (std::optional<Listing> next_page = std::move(first_page); next_page;) {
+      Listing listing = *std::exchange(next_page, std::nullopt);
+      const auto& page = listing.WaitForPage();
       // The directory has been purged since it was listed.
       if (absl::IsNotFound(page.status())) break;
       RETURN_IF_ERROR(page.status());
@@ -127,29 +152,27 @@ class FileTraversal {
         const proto::FileInfo& last = *page->entries().rbegin();
         next_page = RequestPage(directory_id, last.name() + (last.is_directory() ? "/" : ""));
       }
-      RETURN_IF_ERROR(WalkEntries(name, *page));
+      RETURN_IF_ERROR(WalkEntries(name, listing));
     }
     return absl::OkStatus();
   }
 
-  absl::Status WalkEntries(const FileName& parent_name, const proto::QueryResponse& page) {
-    std::deque<PendingPage> listings;
-    auto unlisted_entry = page.entries().begin();
-    for (const proto::FileInfo& entry : page.entries()) {
-      for (; unlisted_entry != page.entries().end() && listings.size() < kMaxPendingListingCount;
-           ++unlisted_entry) {
-        if (unlisted_entry->is_directory()) {
-          listings.push_back(RequestPage(unlisted_entry->file_id()));
-        }
-      }
+  absl::Status WalkEntries(const FileName& parent_name, Listing& listing) {
+    for (const proto::FileInfo& entry : listing.WaitForPage()->entries()) {
+      RequestSubdirectories(listing, kMaxPendingListingCount);
       const FileName name = {AppendPathComponent(parent_name.path, entry.name()),
                              parent_name.trash_id};
-      if (entry.is_directory()) {
-        RETURN_IF_ERROR(WalkDirectory(name, entry.file_id(), std::move(listings.front())));
-        listings.pop_front();
-      } else {
+      if (!entry.is_directory()) {
         RETURN_IF_ERROR(VisitFile(name, entry.file_id(), DecodeCheck(entry)));
+        continue;
       }
+      // Otherwise the walk would wait for one round trip in each directory that has subdirectories.
+      for (Listing& subdirectory : listing.subdirectories) {
+        if (subdirectory.IsReady()) RequestSubdirectories(subdirectory, 1);
+      }
+      RETURN_IF_ERROR(
+          WalkDirectory(name, entry.file_id(), std::move(listing.subdirectories.front())));
+      listing.subdirectories.pop_front();
     }
     return absl::OkStatus();
   }
