@@ -1,6 +1,7 @@
 #include "master/encoding/cold_encoder.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
 
 #include "master/encoding/encoding_job.h"
@@ -140,8 +141,9 @@ Task<bool> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
                           .try_emplace(context_.GetChunks().GetOwner(chunk_id),
                                        TeamPlans{{context_.GetCatalog(), code}})
                           .first->second;
-    const bool is_recent =
-        use.age_ms < quiet_ms && classes_.request_time < context_.GetTime() - kRequestLifetime;
+    // A change time far in the future is from a wrong clock, and says nothing about the team.
+    const bool is_recent = std::abs(use.age_ms) < quiet_ms &&
+                           classes_.request_time < context_.GetTime() - kRequestLifetime;
     team.is_growing |= is_recent;
     const DiskList disks = ListGoodDisks(context_, chunk_id);
     if (!context_.GetState().IsEncodable(chunk_id) || disks.size() < kReplicaCount) {

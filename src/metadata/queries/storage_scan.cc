@@ -40,12 +40,11 @@ void StorageScanner::ScanStep(const Tables& tables, int64_t time_unix_ms, Visito
     }
     const ExtentList& list = inode.GetFile().extents;
     if (!rule || offset_ >= list.GetSize()) continue;
-    // A change time is an upper bound, so it can be in the future.
-    const int64_t age_ms =
-        std::max<int64_t>(time_unix_ms - inode.change_time_unix_ns / kNanosecondsPerMs, 0);
-    const FileUse use = {.is_cold = rule->is_cold != 0,
-                         .is_due = rule->is_cold && age_ms / 1000 >= rule->min_age_seconds,
-                         .age_ms = age_ms};
+    const int64_t age_ms = time_unix_ms - inode.change_time_unix_ns / kNanosecondsPerMs;
+    const FileUse use = {
+        .is_cold = rule->is_cold != 0,
+        .is_due = rule->is_cold && std::max<int64_t>(age_ms, 0) / 1000 >= rule->min_age_seconds,
+        .age_ms = age_ms};
     tables.extents.VisitExtents(list, offset_, list.GetSize() - offset_,
                                 [&](uint64_t file_offset, const Extent& extent) {
                                   if (!extent.IsHole()) visitor(extent.GetChunkId(), use);

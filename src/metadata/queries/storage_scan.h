@@ -18,6 +18,7 @@ class StorageScanner {
     bool is_cold = false;
     // The file is cold, and has been unchanged for the minimum age of its rule.
     bool is_due = false;
+    // Negative if the change time, which is an upper bound, is in the future.
     int64_t age_ms = 0;
   };
   using Visitor = absl::FunctionRef<void(ChunkId chunk_id, const FileUse& use)>;

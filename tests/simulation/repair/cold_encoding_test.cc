@@ -144,6 +144,20 @@ TEST_F(ColdEncodingTest, WaitsForTheAgeOfTheRuleAndResumesAfterAFailover) {
   EXPECT_TRUE(WaitUntil([&] { return CountColdMembers() == 12; }));
 }
 
+TEST_F(ColdEncodingTest, NarrowStripeDoesNotWaitForAChangeTimeFarInTheFuture) {
+  options_.master.parity_interval = 2s;
+  StartCluster(6);
+  const auto shift_clocks = [&](Duration offset) {
+    for (ServerNode* node : SelectNodes("master")) node->host->ShiftWallClock(offset);
+    GetWorld().RunFor(5s);
+  };
+  shift_clocks(24h);
+  ASSERT_OK(client_.RunTask(client_.core->Rename("/data/file", "/data/renamed")));
+  shift_clocks(-24h);
+  ASSERT_OK(SetRule("/data"));
+  EXPECT_TRUE(WaitUntil([&] { return CountColdMembers("/data/renamed") == 6; }));
+}
+
 TEST_F(ColdEncodingTest, FewChunksStayStandard) {
   StartCluster(3);
   ASSERT_OK(SetRule("/data"));
