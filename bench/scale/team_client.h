@@ -32,6 +32,10 @@ class TeamClient : public MetadataLoadClient {
   Task<absl::Status> VerifyAndClose() override;
 
  private:
+  // A session may have 4,096 open chunks, and an allocation adds up to 256. This client releases
+  // none, so at the limit its allocation would wait until the masters seal the idle ones.
+  static constexpr uint64_t kMaxConcurrentCommitCount = 4096 - 256;
+
   uint64_t ChooseFile();
   std::string GetPath(uint64_t file_index) const;
   Task<absl::StatusOr<uint64_t>> GetSize(std::string path);
@@ -49,6 +53,7 @@ class TeamClient : public MetadataLoadClient {
   // As in the client library, one allocation serves all commits that are waiting, and a busy
   // client allocates spare chunks.
   Semaphore allocation_mutex_{context_.runtime, 1};
+  Semaphore commit_slots_{context_.runtime, kMaxConcurrentCommitCount};
   uint32_t waiting_commit_count_ = 0;
   uint32_t pending_commit_count_ = 0;
 };
