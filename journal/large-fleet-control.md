@@ -96,3 +96,17 @@ One run each of 8b778df1 on 32 EPYC cores, with the commands of [the manual](../
 
 5930b213 peaked at 622,790 operations/s with 900,000 files, before batches of queries used several threads. The states and the CPU waits (2 s there) differ, so a regression is neither shown nor excluded.
 The stall beside the new master has not been profiled.
+
+## After those runs
+
+The timings in this section are from a machine with a load average of 100 to 250, so they are given in CPU time where possible.
+
+- **The stall beside the new master** came from [placement](bugs/placement-prolongs-a-backlog.md), and the deaths of live servers could come from [the queue of registrations](bugs/registration-backlog-causes-deaths.md).
+- **One lost replica on every disk.** The comparisons were under 5% of the leader's samples, so the rate of about 200 disks a second was not their CPU time. A work queue started 8 runs between two slices of
+  all other background tasks, and 168 disks each waited for about ten replies in that same queue. A large cluster now starts 8 more for each 4,096 disks, and compares one disk in 64 at a time. In one sample of 10 s afterwards,
+  the leader found 325 losses for each second of its loop's CPU time. The noise hid any gain in elapsed time, and the two changes were not measured separately.
+- **`unbatched`.** A client without an answer for 50 ms also asks a second master. Above the capacity, 16,384 clients therefore open connections to all five, and the handshakes lower the capacity further: 32,000 offered
+  operations/s gave 4,500, with a backlog of 40 s, of which the script allowed 30. It now waits until its time limit, and raises the rate in steps.
+- **Scrubbing** was left unchanged, and still misses its target. At 7,600 replicas/s the loop was 28% busy, and the profile is flat: 29% in the kernel for sends and wakeups, 6% in timers, 6% in the scrubber's choice of batches,
+  and no other function above 3%. The cost is that of about 1,200 requests a second, each for the 20 s of reads that a disk may have pending. Longer batches would delay repair, because a batch cannot be recalled.
+  One request for all disks of a server needs a new message.

@@ -22,3 +22,6 @@ A lookup for each file gave 13,000 files/s. A list of the degraded chunks from t
 its totals. A listing now marks the intact files, and only the others need a lookup. With eight directories listed ahead, three masters on a busy machine
 checked 2.1 million files of two chunks at 602,000 files/s in one run. The generated stripes have consecutive chunks, so a page examines few. Files in
 unrelated stripes will be slower.
+
+With 3,000 teams that each have one subdirectory, the idle machine gave only 290,000 files/s: the teams' directories were listed ahead, but each subdirectory cost a round trip. The walk now also requests the
+first subdirectory of each page that has arrived early. One run each at load averages of 70 and 150 gave 122,000 before and 210,000 after.

@@ -228,3 +228,17 @@ and started 36 s after a power cut. The longest wait was 0.4 s during registrati
 | 15 million | 1 million | 1.5 GB | 1.6 s |
 | 150 million | 10 million | 14.0 GB | 19 s |
 | 600 million | 10 million | 47.9 GB | 53 s |
+
+## Many clients with 0.2.0
+
+On a **development build of 0.2.0**, five masters served 16,384 sessions and 60,000 operations/s with TLS, from 128 processes of
+
+    rackfs bench metadata --mix-only --clients 128 --rate 469 --warm-up 10s --duration 30s
+
+| Machines | p99 of the median process | p99 of the worst process |
+|---|---|---|
+| One with 32 cores, for 20 s | 6.1 ms | 9.4 ms |
+| 8 cores for each master, and 16 clients with 4 | 49 (42–52) ms | 56 (51–61) ms |
+
+A request needs two round trips, and on the separate machines each had a p99 of 11 ms or more. When their leader failed silently, the longest wait was
+3.7 (2.2–5.03) s. One of those three runs refused 218 operations as overloaded.

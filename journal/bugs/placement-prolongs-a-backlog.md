@@ -10,8 +10,15 @@ chunk, which is always the case with several open chunks on each disk. A delayed
 
 With parity, which the benchmark disables, each placement also scanned up to 16,384 active copysets that were at their write rate.
 
+The longest wait had a second cause, in the load generator. Its busiest client reached the 4,096 open chunks of a session, and all its commits waited for one refused allocation until the masters
+sealed its idle chunks after a minute. The client library releases what exceeds its pool of 256, so it does not stay at that limit. The generator now keeps 3,840 commits pending at most, and counts the
+wait of the others as latency.
+
 **Fix.** All placements together get 32,000 rounds a second, and each at least one. Up to 1,000 chunks a second, or 268 GB/s in full chunks, nothing changes. The active copysets at their write rate
 are ordered by time and skipped, which changes no choice. With the limit on rounds, that lowered a placement at 30,000 a second from 63 to 9 µs with 12,000 disks, and from 59 to 12 µs with 43,200
 (CPU time, one run each on a busy machine, whose noise was up to a factor of two).
+
+With the corrected generator and 5 million files on a machine without idle cores, one run each completed 10,900 commits/s before and 19,600 after, of 30,000 offered. The share of placement in
+the leader's loop fell from about 50% to 15%.
 
 **Test.** `ActiveCopysetsTest.BurstOfAllocationsShortensTheSearchUntilItEnds`.
