@@ -12,14 +12,17 @@ import re
 import secrets
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from auditor import recorder
+from auditor.administrator import Administrator, repeat_in_background
 from auditor.client import Environment
 from auditor.disk_audit import record_disk_audit
 from auditor.fault_injector import FaultInjector
 from auditor.history import HistoryWriter
-from auditor.local_cluster import LocalCluster
+from auditor.local_cluster import LAYOUTS, MIRROR_LAYOUT, LocalCluster
+from auditor.mirror_rounds import MirrorRounds
 from auditor.report import report_results
 from auditor.workloads import get_status
 
@@ -37,6 +40,8 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--duration", type=parse_duration, default="30m")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--layout", choices=LAYOUTS, default="zones",
+                        help="9 racks in 3 zones, 10 racks, or 5 racks without the cold class")
     parser.add_argument("--binary", type=Path, help="rackfs, with audit_driver beside it",
                         default=os.environ.get("RACKFS_BINARY", DEFAULT_BINARY))
     parser.add_argument("--output", type=Path, help="new directory for the record and the report")
@@ -55,23 +60,41 @@ def enter_namespaces():
                               sys.executable, *sys.argv])
 
 
-def audit_local_cluster(environment, duration_seconds):
+def audit_local_cluster(environment, layout, duration_seconds):
     history = HistoryWriter(environment.output_directory, "faults")
-    cluster = LocalCluster(
-        environment.binary, environment.private_directory / "cluster",
-        environment.output_directory, history, min(60, max(15, duration_seconds // 10)))
+    cluster, destination = (
+        LocalCluster(environment.binary, cluster_layout, environment.private_directory / name,
+                     environment.output_directory / name, history,
+                     min(60, max(15, duration_seconds // 10)))
+        for name, cluster_layout in (("cluster", layout), ("destination", MIRROR_LAYOUT)))
     environment.administrator_config = cluster.config
-    with cluster:
+    environment.has_cold_class = layout.has_cold_class
+    with cluster, destination:
         if not recorder.wait_until(lambda: recorder.is_healthy(get_status(environment)), 60):
             raise RuntimeError(f"the cluster did not start; see {environment.output_directory}")
         injector = FaultInjector(environment, cluster, history)
-        with recorder.record_workloads(
-                environment, duration_seconds, has_faulty_mount=True) as deadline:
+        administrator = Administrator(environment, cluster)
+        mirror = MirrorRounds(environment, destination)
+        with (recorder.record_workloads(
+                  environment, duration_seconds, has_faulty_mount=True) as deadline,
+              administrator.repeat_backups(), repeat_in_background(cluster.read_counters, 1),
+              ThreadPoolExecutor(1) as pool):
+            rounds = pool.submit(mirror.run_rounds, deadline)
             injector.inject_faults(deadline)
+        rounds.result()
+        mirror.record_round(is_required=True)
+        if layout.has_cold_class:
+            cluster.read_counters()
+            administrator.restore_masters()
+            mirror.record_round(is_after_restore=True)
+            mirror.record_round("--accept-restore", is_required=True)
+            with administrator.repeat_backups():
+                administrator.record_encoding()
+        cluster.read_counters()
         injector.destroy_rack()
         recorder.record_final_state(environment)
-        cluster.record_cache_hits()
-        record_disk_audit(environment, cluster, history)
+        cluster.record_counters()
+        record_disk_audit(environment, cluster, administrator, history)
 
 
 def record_run(arguments):
@@ -97,7 +120,7 @@ def record_run(arguments):
                 pass
             recorder.record_final_state(environment)
         else:
-            audit_local_cluster(environment, arguments.duration)
+            audit_local_cluster(environment, LAYOUTS[arguments.layout], arguments.duration)
     return output_directory
 
 

@@ -51,7 +51,7 @@ def create_record():
                   results=[{"outcome": "ok", "seconds": 1}, {"outcome": "refused", "seconds": 1}])
     add_operation("burst list", "burst", "list", "/burst", names=["0"])
     add_event("fault", "fault", kind="kill", nodes=["server1"])
-    add_event("status", "status", dead_servers=["server1"])
+    add_event("status", "status", dead_servers=["server1"], chunks={"lost": 0})
     add_event("scrub", "scrub", damaged_paths=[])
     add_event("repair", "repair", is_complete=True)
     add_event("exit", "exit", name="client", exit_status=0)
@@ -60,10 +60,37 @@ def create_record():
     add_final_read("snapshot", "/copy", ["r1"])
     add_final_read("trash", "/trash", ["t1"])
     add_event("fsck", "fsck", exit_status=0, report={"under_replicated_files": 0, "lost_files": 0})
-    add_event("disks", "disk_audit", extents=[{"chunk_id": "1", "end_offset": 100}],
-              **create_replicas())
-    add_event("report", "degraded_report", running_racks=["1", "2"],
+    add_event("disks", "disk_audit", tolerated_server_failures=3, **create_disks())
+    add_event("report", "degraded_report", running_racks=list("12456789"),
               safety={"is_all_data_readable": True, "tolerated_rack_failures": 1})
+    add_event("offline read", "offline_read", path="/object", tokens=["o1"], decoded_count=1)
+    add_event("encoded", "encoded_directory", rule="standard", usage={"cold_bytes": 0},
+              bytes_without_parity=0)
+    add_event("zone outage", "fault", kind="zone_outage", nodes=["server3"], end=200)
+    add_event("zone status", "status", dead_servers=[], chunks={"lost": 0})
+    add_operation("zone read", "archive", "read", "/archive/a", start=150, end=151)
+    add_event("restore", "restore", exit_status=0)
+    add_operation("frozen change", "frozen", "mkdir", "/frozen", "refused")
+    add_operation("frozen list", "frozen", "list", "/archive")
+
+    def add_change(name, changes, is_acknowledged=True):
+        add_event(name, "tree_change", changes=changes, is_acknowledged=is_acknowledged)
+
+    def add_sync(name, exit_status, files, **fields):
+        add_event(name, "sync", **{"exit_status": exit_status, "message": "", "fault": None,
+                                   **create_mirror(**files), **fields})
+
+    add_change("first file", {"a": ["m1"]})
+    add_change("second file", {"b": ["m2"]})
+    sync_start = len(events)
+    add_change("append to a", {"a": ["m1", "m3"]})
+    add_change("rename of a", {"a": None, "c": ["m1", "m3"]})
+    add_sync("sync", 0, {"a": ["m1", "m3"], "b": ["m2"]}, start=sync_start)
+    add_sync("killed sync", -9, {"b": ["m2"], "c": ["m1"]}, fault="kill")
+    add_change("unknown removal", {"b": None}, is_acknowledged=False)
+    add_sync("final sync", 0, {"b": ["m2"], "c": ["m1", "m3"]}, is_required=True)
+    add_sync("refused sync", 1, {}, is_after_restore=True, message="the cluster was restored")
+    add_change("later file", {"b": ["m4"]})
     add_event("upload", "upload", path="/large", tokens=["l1", "l2"], later_tokens=["l3", "l4"],
               results=[{"exit_status": 0}], paused_result={"exit_status": 75})
     add_event("failed download", "download", path="/large", is_final=False,
@@ -86,10 +113,32 @@ def create_record():
     return events
 
 
-def create_replicas(**third_replica_fields):
-    replicas = [{"rack": rack, "length": 100, "crc32c": "ab", "is_intact": True} for rack in "123"]
-    replicas[2].update(third_replica_fields)
-    return {"replicas": {"1": replicas}}
+def create_mirror(**tokens_by_path):
+    return {"files": {path: {"tokens": tokens} for path, tokens in tokens_by_path.items()}}
+
+
+def create_disks(altered_chunk_ids=(), cold_path="/archive/cold/a", **last_replica_fields):
+    """Returns RS(2,2) of chunks s0 to s3 in 3 racks, and RS(10,8) of c0 to c17 in 3 zones."""
+    def create_replica(rack_index, server):
+        return {"rack": str(rack_index + 1), "zone": f"zone{rack_index // 3}", "length": 100,
+                "server": f"{rack_index}.{server}", "crc32c": "ab", "is_intact": True}
+
+    def create_stripe(prefix, parity_count):
+        return {"parity_count": parity_count, "members": [
+            {"chunk_id": chunk_id, "end_offset": 100, "crc32c": "ab"}
+            for chunk_id in replicas if chunk_id.startswith(prefix)]}
+
+    replicas = {f"s{index}": [create_replica(rack_index, index if rack_index == 2 else 0)
+                              for rack_index in range(3)] for index in range(4)}
+    replicas.update({f"c{index}": [create_replica(*divmod(index, 2))] for index in range(18)})
+    for chunk_id in altered_chunk_ids:
+        replicas[chunk_id][-1].update(last_replica_fields)
+    return {
+        "replicas": replicas, "stripes": [create_stripe("s", 2), create_stripe("c", 8)],
+        "extents": [
+            {"path": "/archive/standard/a", "chunk_id": "s0", "end_offset": 100,
+             "has_one_copy": False},
+            {"path": cold_path, "chunk_id": "c0", "end_offset": 100, "has_one_copy": True}]}
 
 
 # The check that must fail, the name of an event, and the fields that are replaced in it.
@@ -137,14 +186,45 @@ ALTERATIONS = [
     ("failover_time", "probe", {"outcome": "refused"}),
     ("repair", "repair", {"is_complete": False}),
     ("repair", "fsck", {"report": {"under_replicated_files": 1, "lost_files": 0}}),
-    ("three_racks", "disks", create_replicas(rack="1")),
-    ("three_racks", "disks", create_replicas(length=99)),
-    ("three_racks", "disks", create_replicas(is_intact=False)),
-    ("three_racks", "disks", create_replicas(crc32c="cd")),
+    ("three_racks", "disks", create_disks(["s0"], rack="1")),
+    ("three_racks", "disks", create_disks(["s0"], length=99)),
+    ("three_racks", "disks", create_disks(["s0"], is_intact=False)),
+    ("three_racks", "disks", create_disks(["s0"], crc32c="cd")),
+    ("parity_stripes", "disks", create_disks(["s1", "s2"], server="2.0")),
+    ("parity_stripes", "disks", create_disks(["s2", "s3"], crc32c="cd")),
+    ("cold_stripes", "disks", {"stripes": []}),
+    ("cold_stripes", "disks", create_disks(["c17"], is_intact=False)),
+    ("cold_stripes", "disks", create_disks(["c17"], crc32c="cd")),
+    ("cold_stripes", "disks", create_disks(["c17"], zone="zone0")),
+    ("cold_stripes", "disks", create_disks(["c17"], server="8.0")),
+    ("offline_read", "offline read", {"tokens": []}),
+    ("offline_read", "offline read", {"corrupt_offset": 100}),
+    ("storage_classes", "disks", create_disks(cold_path="/archive/standard/b")),
+    ("storage_classes", "encoded", {"usage": {"cold_bytes": 1}}),
+    ("storage_classes", "encoded", {"bytes_without_parity": 1}),
+    ("zone_outage", "zone read", {"outcome": "refused"}),
+    ("zone_outage", "zone status", {"dead_servers": ["server3"]}),
+    ("restore", "restore", {"exit_status": 1}),
+    ("restore", "frozen change", {"outcome": "ok"}),
+    ("restore", "frozen list", {"outcome": "refused"}),
+    ("restore", "refused sync", {"exit_status": 0}),
+    ("mirror", "sync", create_mirror(a=["m1"])),
+    ("mirror", "sync", create_mirror(a=["m1", "m3"], b=["m2"], c=["m1", "m3"])),
+    ("mirror", "sync", create_mirror(c=["m1", "m3"])),
+    ("mirror", "sync", {"exit_status": None}),
+    ("mirror", "killed sync", create_mirror(c=["m2", "m3"])),
+    ("mirror", "killed sync", create_mirror(b=["m4"])),
+    ("mirror", "killed sync", {"files": {"c": {"tokens": ["m1"], "partial_token": "m3"}}}),
+    ("mirror", "killed sync", {"files": None}),
+    ("mirror", "killed sync", {"exit_status": 1, "message": "someone else has written"}),
+    ("mirror", "final sync", create_mirror(b=["m2"], c=["m1"])),
+    ("mirror", "final sync", {"exit_status": 75}),
     ("scrub", "scrub", {"damaged_paths": ["/replica"]}),
     ("no_false_death", "status", {"dead_servers": ["server2"]}),
     ("no_false_death", "status", {"end": 100}),
-    ("no_false_report", "report", {"running_racks": ["1", "4"]}),
+    ("no_false_report", "report", {"running_racks": list("1456789")}),
+    ("no_false_report", "report", {"running_racks": list("23456")}),
+    ("no_reported_loss", "status", {"chunks": {"lost": 1}}),
     ("no_hang", "refused", {"end": 100}),
     ("no_hang", "refused", {"outcome": "hang"}),
     ("no_hang", "burst", {"results": [{"outcome": "refused", "seconds": 41}]}),

@@ -4,10 +4,13 @@ None if the guarantee holds, and otherwise a description of the violation."""
 import collections
 import itertools
 import posixpath
+import signal
 
 from .history import INDEFINITE_OUTCOMES, group_events, select_events
 from .interfaces import CLIENT_TIMEOUT_SECONDS
 from .linearizability import find_unexplained_operation
+from .redundancy import Redundancy
+from .tree_history import TreeHistory
 
 FAILOVER_LIMIT_SECONDS = 15
 # The timeout applies to time without progress, and an operation has up to four steps.
@@ -15,6 +18,7 @@ LATENCY_LIMIT_SECONDS = 4 * CLIENT_TIMEOUT_SECONDS
 # Time that the masters get to notice that a server has returned.
 RETURN_LIMIT_SECONDS = 15
 RETRYABLE_EXIT_STATUS = 75
+STANDARD_PARITY_COUNT = 2
 READS = ("read", "reread")
 APPENDS = ("append", "append_record")
 LOGS = ("records", "stream")
@@ -233,15 +237,13 @@ def check_repair(events):
             == 0, "fsck --deep reports damage:", fsck)
 
 
-def select_intact_replicas(audit, extent):
-    return [replica for replica in audit["replicas"].get(extent["chunk_id"], ())
-            if replica["is_intact"] and replica["length"] >= extent["end_offset"]]
-
-
 def check_three_racks(events):
     for audit in select_events(events, "disk_audit"):
+        redundancy = Redundancy(audit)
         for extent in audit["extents"]:
-            replicas = select_intact_replicas(audit, extent)
+            if extent["has_one_copy"]:
+                continue
+            replicas = redundancy.select_intact_replicas(extent)
             checksums = {(replica["length"], replica["crc32c"]) for replica in replicas}
             yield require(
                 len({replica["rack"] for replica in replicas}) >= 3
@@ -250,16 +252,123 @@ def check_three_racks(events):
                 audit["replicas"].get(extent["chunk_id"]))
 
 
+def check_cold_stripes(events):
+    for audit in select_events(events, "disk_audit"):
+        redundancy = Redundancy(audit)
+        extents = {item["chunk_id"]: item for item in audit["extents"] if item["has_one_copy"]}
+        safe_chunk_ids = set()
+        for chunk_id, extent in extents.items():
+            stripes = redundancy.get_stripes(extent)
+            for stripe in stripes:
+                if chunk_id not in safe_chunk_ids and redundancy.survives_cold_failures(stripe):
+                    safe_chunk_ids.update(member["chunk_id"] for member in stripe["members"])
+            yield require(chunk_id in safe_chunk_ids,
+                          "chunk with one copy has no stripe that survives the promised failures:",
+                          extent, *map(redundancy.list_member_servers, stripes))
+
+
+def check_parity_stripes(events):
+    """Compares the disks with the server failures that `status` says encoded data survives."""
+    for audit in select_events(events, "disk_audit"):
+        redundancy = Redundancy(audit)
+        server_count = min(3, audit["tolerated_server_failures"])
+        for stripe in audit["stripes"]:
+            if stripe["parity_count"] == STANDARD_PARITY_COUNT:
+                yield require(redundancy.survives_servers(stripe, server_count),
+                              f"stripe does not survive {server_count} servers:",
+                              redundancy.list_member_servers(stripe), stripe)
+
+
+def check_offline_read(events):
+    final_tokens = get_final_tokens(events)
+    for read in select_events(events, "offline_read"):
+        yield require(
+            read.get("tokens") == final_tokens[read["path"]] and "corrupt_offset" not in read,
+            "the disks do not hold the content of the final read:", read)
+
+
+def check_storage_classes(events):
+    for audit in select_events(events, "disk_audit"):
+        for extent in audit["extents"]:
+            if "/archive/standard/" in extent["path"]:
+                yield require(not extent["has_one_copy"], "standard file has one copy:", extent)
+    for directory in select_events(events, "encoded_directory"):
+        yield require(directory["bytes_without_parity"] == 0 and (
+            directory["rule"].startswith("cold") or directory["usage"]["cold_bytes"] == 0),
+            "wait-healthy --encoded returned early:", directory)
+
+
 def check_no_false_report(events):
     for audit in select_events(events, "disk_audit"):
-        extent_racks = [{replica["rack"] for replica in select_intact_replicas(audit, extent)}
-                        for extent in audit["extents"]]
+        redundancy = Redundancy(audit)
+        racks = {replica["rack"] for items in audit["replicas"].values() for replica in items}
+        extents = {item["chunk_id"]: item for item in audit["extents"]}.values()
         for report in select_events(events, "degraded_report"):
             safety = report["safety"]
-            reported_count = safety["tolerated_rack_failures"] + safety["is_all_data_readable"]
-            actual_count = min(len(racks & set(report["running_racks"])) for racks in extent_racks)
-            yield require(reported_count <= actual_count,
-                          f"an extent is in only {actual_count} running racks:", report)
+            stopped_racks = racks.difference(report["running_racks"])
+            failures = itertools.combinations(report["running_racks"], min(
+                safety["tolerated_rack_failures"], len(report["running_racks"])))
+            yield require(
+                not safety["is_all_data_readable"] or all(
+                    redundancy.is_readable(extent, stopped_racks.union(failed_racks))
+                    for failed_racks in failures for extent in extents),
+                "the running racks do not survive the reported failures:", report)
+
+
+def check_zone_outage(events):
+    """Once a failover has had its time, clients with the full timeout succeed."""
+    for outage in select_events(events, "fault", kind="zone_outage"):
+        start = outage["start"] + FAILOVER_LIMIT_SECONDS
+        for operation in select_events(events, interface=("library", "cli")):
+            if (start < operation["start"] and operation["end"] < outage["end"]
+                    and (operation["workload"] == "mirror" or "/archive/" in operation["path"])):
+                yield require(operation["outcome"] in ("ok", "not_found"),
+                              "operation failed while only a zone was down:", operation)
+        for status in select_events(events, "status"):
+            if outage["start"] < status["end"] < outage["end"]:
+                yield require(set(outage["nodes"]).isdisjoint(status["dead_servers"]),
+                              "server is dead before liveness.zone_timeout:", status)
+
+
+def check_restore(events):
+    """The other checks cover the content, because the final reads follow the restore."""
+    for step in select_events(events, "restore"):
+        yield require(step["exit_status"] == 0, "step of the restore failed:", step)
+    for operation in select_events(events, workload="frozen", kind="mkdir"):
+        yield require(operation["outcome"] != "ok", "frozen cluster was changed:", operation)
+    for operation in select_events(events, workload="frozen", kind="list")[-1:]:
+        yield require(operation["outcome"] == "ok", "frozen cluster is unreadable:", operation)
+    for run in select_events(events, "sync", is_after_restore=True):
+        yield require(run["exit_status"] == 1 and "was restored" in run["message"],
+                      "sync did not stop for a restored source:", run)
+
+
+def check_mirror(events):
+    tree = TreeHistory(select_events(events, "tree_change"))
+    for run in select_events(events, "sync"):
+        exit_statuses = {0} if run.get("is_required") else {0, 1, RETRYABLE_EXIT_STATUS}
+        if run["fault"] == "kill":
+            exit_statuses.add(-signal.SIGKILL)
+        yield require(
+            run["exit_status"] in exit_statuses and run["files"] is not None
+            and "someone else has written" not in run["message"],
+            "sync hung, crashed, or left an unusable destination:", run)
+        if run["files"] is None:
+            continue
+        for path, blocks in run["files"].items():
+            yield require(
+                list(blocks) == ["tokens"] and tree.has_version(blocks["tokens"], run["end"]),
+                f"path={path} has no whole version of the source:", blocks, run)
+        if run["exit_status"] == 0:
+            files = {path: blocks["tokens"] for path, blocks in run["files"].items()}
+            yield require(tree.has_state(files, run["start"], run["end"]),
+                          "destination equals no instant of the run:", run)
+
+
+def check_no_reported_loss(events):
+    """The faults stay within the fault model, so no chunk is ever beyond recovery."""
+    for status in select_events(events, "status"):
+        yield require(status["chunks"]["lost"] == 0, "status reports lost chunks:", status)
 
 
 def check_scrub(events):
@@ -340,5 +449,7 @@ CHECKS = {
         check_linearizability, check_refusal_has_no_effect, check_failover_time, check_repair,
         check_three_racks, check_scrub, check_no_false_death, check_no_hang,
         check_documented_errors, check_no_crash, check_team_isolation, check_retention,
-        check_quota, check_trash, check_transfers, check_no_false_report, check_wide_files)
+        check_quota, check_trash, check_transfers, check_no_false_report, check_wide_files,
+        check_parity_stripes, check_cold_stripes, check_offline_read, check_storage_classes,
+        check_zone_outage, check_restore, check_mirror, check_no_reported_loss)
 }

@@ -23,6 +23,7 @@ class Environment:
     private_directory: Path
     team: str
     seed: int
+    has_cold_class: bool = False
     s3_endpoint: str | None = None
     mount_point: Path | None = None
     # A second mount, which the fault injector pauses and partitions.

@@ -2,25 +2,32 @@
 
 An episode stays inside the fault model. It loses at most one rack, damages at most one chunkserver
 disk and one master disk, and impairs at most two masters unless it cuts all power. The next episode
-begins when the cluster reports full redundancy.
+begins when the cluster reports full redundancy. A zone is lost without other damage to standard
+data. Further disks lose only replicas that parity protects, because clients keep writing others.
 """
 
 import contextlib
 import itertools
+import json
 import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from . import archive
+from .client import Client
 from .disk_audit import read_replicas
-from .local_cluster import DEAD_TIMEOUT_SECONDS, RACKS, run_program
+from .local_cluster import DEAD_TIMEOUT_SECONDS, run_program
 from .recorder import HEALTH_TIMEOUT_SECONDS, is_healthy, wait_until
 from .workloads import FAULTY_MOUNT_GROUP_ID, get_status
 
 CLOCK_OFFSETS_SECONDS = (120, 7200, 30 * 86400)
 CORRUPTED_REPLICA_COUNT = 20
+# The default chunkserver.disk_reserve of these disks is about half of the last value.
+FREE_BYTES_OF_FULL_DISKS = (0, 20 << 20, 220 << 20)
 
 
 @contextlib.contextmanager
@@ -35,12 +42,17 @@ def drop_packets(table_name, group_ids, rules):
     run_program("nft", "delete", "table", "ip", table_name)
 
 
+def has_complete_stripes(status):
+    return status["cold"]["min_margin"] is None and status["cold"]["crowded_stripes"] == 0
+
+
 class FaultInjector:
     def __init__(self, environment, cluster, history):
         self._environment = environment
         self._cluster = cluster
         self._history = history
         self._random = random.Random(environment.seed)
+        self._client = Client(environment, "degraded")
         self._leader_name = None
         # The time, node and replica paths of corruption that the scrubber may not have found yet.
         self._corruption = None
@@ -66,7 +78,13 @@ class FaultInjector:
         episodes = (
             self._run_cluster_power_cut, self._run_rack_loss, self._run_leader_faults,
             self._run_node_faults, self._run_disk_replacement, self._run_leader_faults,
-            self._run_rack_power_cut)
+            self._run_rack_power_cut, self._run_holder_destruction, self._run_full_disks)
+        if self._cluster.layout.has_cold_class:
+            episodes = (self._run_holder_destruction, self._run_conversion_fault,
+                        self._run_domain_destruction, self._run_conversion_fault,
+                        self._run_cold_destruction, *episodes)
+        if self._cluster.layout.zone_count:
+            episodes = (self._run_zone_outage, *episodes)
         self._sleep_between(2, 4)
         while time.monotonic() < deadline:
             for episode in episodes:
@@ -78,13 +96,14 @@ class FaultInjector:
 
     def destroy_rack(self):
         """Removes a rack and its data for good, and waits for the repair."""
-        rack = self._random.choice(RACKS)
+        rack = self._random.choice(self._cluster.racks)
         nodes = self._cluster.select_nodes(rack=rack)
         with self._record_fault("rack_destruction", nodes):
             self._cluster.kill_nodes(nodes)
             for node in nodes:
                 self._cluster.erase_disk(node)
             self._wait_for_rack_repair(rack)
+            self._wait_for_repair("cold stripes", has_complete_stripes)
 
     def _wait_for_recovery(self):
         self._cluster.record_exits(self._cluster.nodes)
@@ -99,7 +118,7 @@ class FaultInjector:
     def _run_cluster_power_cut(self):
         """Restarts without one rack, and with an old or empty disk for each role."""
         self._verify_scrub()
-        lost_rack = self._random.choice(RACKS)
+        lost_rack = self._random.choice(self._cluster.racks)
         others = [node for node in self._cluster.nodes if node.rack != lost_rack]
         victims = [self._random.choice([node for node in others if node.role == role])
                    for role in ("master", "chunkserver")]
@@ -108,7 +127,7 @@ class FaultInjector:
         self._sleep_between(2, 6)
         with self._record_fault("rack_loss", self._cluster.select_nodes(rack=lost_rack)):
             with self._record_fault("cluster_power_cut", self._cluster.nodes, is_outage=True):
-                self._cluster.cut_power(RACKS)
+                self._cluster.cut_power(self._cluster.racks)
                 for node in victims:
                     self._replace_disk(node)
                 self._sleep_between(0, 12)
@@ -119,7 +138,7 @@ class FaultInjector:
     def _run_rack_loss(self):
         """Keeps a rack off until repair ends, while a source disk rots and another node fails."""
         self._verify_scrub()
-        rack = self._random.choice(RACKS)
+        rack = self._random.choice(self._cluster.racks)
         others = [node for node in self._cluster.nodes if node.rack != rack]
         with self._cut_rack_power(rack):
             time.sleep(DEAD_TIMEOUT_SECONDS - 1)
@@ -146,7 +165,8 @@ class FaultInjector:
             self._sleep_between(0, 6)
 
     def _run_rack_power_cut(self):
-        rack = self._random.choice((self._get_leader().rack, self._random.choice(RACKS)))
+        rack = self._random.choice(
+            (self._get_leader().rack, self._random.choice(self._cluster.racks)))
         other = self._random.choice([node for node in self._cluster.nodes if node.rack != rack])
         with self._choose_fault(other):
             self._sleep_between(0, 2)
@@ -173,6 +193,86 @@ class FaultInjector:
                 self._sleep_between(0, 4)
                 stack.enter_context(self._choose_fault(node))
             self._sleep_between(2, 12)
+
+    def _run_zone_outage(self):
+        """Outlasts a failover and the dead timeout, without another fault."""
+        self._wait_for_stripes()
+        racks = self._choose_domain()
+        nodes = self._select_rack_nodes(racks)
+        with self._record_fault("zone_outage", nodes):
+            if self._random.random() < 0.5:
+                self._cluster.cut_power(racks)
+                self._sleep_between(22, 30)
+                self._cluster.start_nodes(nodes)
+            else:
+                with self._partition_nodes(nodes):
+                    self._sleep_between(22, 30)
+
+    def _run_domain_destruction(self):
+        """After a cluster power cut, a zone or rack is empty, and two servers lack cold chunks."""
+        if not self._wait_for_stripes():
+            return
+        nodes = self._select_rack_nodes(self._choose_domain())
+        others = [node for node in self._cluster.nodes if node not in nodes]
+        chunks = self._locate_cold_chunks()
+        victims = self._choose_holders(others, chunks, 2)
+        with self._record_fault("domain_destruction", nodes):
+            with self._record_fault("cluster_power_cut", self._cluster.nodes, is_outage=True):
+                self._cluster.cut_power(self._cluster.racks)
+                self._delete_replicas(victims, chunks)
+                self._cluster.start_nodes(others)
+            for node in nodes:
+                self._cluster.erase_disk(node)
+            self._sleep_between(8, 20)
+            self._cluster.start_nodes(nodes)
+        self._wait_for_stripes()
+
+    def _run_cold_destruction(self):
+        if self._wait_for_stripes() and (chunks := self._locate_cold_chunks()):
+            self._destroy_replicas(
+                "cold_destruction", self._choose_holders(self._cluster.nodes, chunks, 6), chunks)
+
+    def _run_holder_destruction(self):
+        """Deletes all three replicas of a chunk that has parity."""
+        if not self._wait_for_stripes():
+            return
+        chunks = self._locate_chunks("archive/standard", replica_count=3)
+        status = get_status(self._environment)
+        if chunks and status and status["parity"]["tolerated_server_failures"] >= 3:
+            holders = self._choose_holders(self._cluster.nodes, [self._random.choice(chunks)], 3)
+            self._destroy_replicas("holder_destruction", holders, chunks)
+
+    def _run_conversion_fault(self):
+        """Lets conversions advance, and interrupts them with a failover or a cluster power cut."""
+        seconds = self._random.uniform(8, 20)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._environment.run_as_administrator(
+                "wait-healthy", "--encoded", hang_timeout_seconds=seconds)
+        if self._random.random() < 0.5:
+            with self._choose_fault(self._get_leader()):
+                self._sleep_between(1, 4)
+        else:
+            with self._record_fault("cluster_power_cut", self._cluster.nodes, is_outage=True):
+                self._cluster.cut_power(self._cluster.racks)
+                self._cluster.start_nodes(self._cluster.nodes)
+
+    def _run_full_disks(self):
+        """Fills the disks of a zone or rack, including those of its masters."""
+        racks = self._choose_domain()
+        free_bytes = self._random.choice(FREE_BYTES_OF_FULL_DISKS)
+        fillers = [self._cluster.directory / rack / "filler" for rack in racks]
+        other = self._random.choice(self._cluster.select_nodes(role="chunkserver"))
+        with self._record_fault("full_disks", self._select_rack_nodes(racks), free=free_bytes):
+            for filler in fillers:
+                # The allocation can fail at its end, because the nodes write meanwhile.
+                with filler.open("wb") as file, contextlib.suppress(OSError):
+                    size = shutil.disk_usage(filler).free - free_bytes
+                    os.posix_fallocate(file.fileno(), 0, size)
+            with self._pause_node(other):
+                self._sleep_between(8, 16)
+            for filler in fillers:
+                filler.unlink()
+                run_program("sync", "--file-system", filler.parent)
 
     # Faults. Each context manager removes its fault on exit.
 
@@ -225,6 +325,15 @@ class FaultInjector:
         group_ids = [other.group_id for other in self._cluster.nodes]
         with self._record_fault(kind, [node]), drop_packets(node.name, group_ids, rules):
             yield
+
+    def _partition_nodes(self, nodes):
+        """`nodes` still reach each other, but neither other nodes nor clients."""
+        group_ids = ", ".join(str(node.group_id) for node in nodes)
+        ports = ", ".join(str(node.port) for node in nodes)
+        other_ports = ", ".join(str(node.port) for node in self._cluster.nodes if node not in nodes)
+        return drop_packets("zone", [node.group_id for node in nodes], (
+            f"meta mark {{ {group_ids} }} th dport {{ {other_ports} }} drop; "
+            f"meta mark != {{ {group_ids} }} th dport {{ {ports} }} drop"))
 
     @contextlib.contextmanager
     def _pause_mount(self):
@@ -279,6 +388,28 @@ class FaultInjector:
             run_program("sync", "--file-system", node.data_directory)
         shutil.rmtree(copy)
 
+    def _destroy_replicas(self, kind, nodes, chunks):
+        """Reads affected files while the servers are down, and restarts those without `chunks`."""
+        names = {node.name for node in nodes}
+        paths = sorted({chunk["path"] for chunk in chunks if chunk["servers"] <= names})
+        with self._record_fault(kind, nodes):
+            self._cluster.kill_nodes(nodes)
+            self._delete_replicas(nodes, chunks)
+            for path in paths[:3]:
+                self._client.execute("object", "read", path, group=path, preferred="library")
+            self._sleep_between(0, 3)
+            self._cluster.start_nodes(nodes)
+        self._wait_for_stripes()
+
+    def _delete_replicas(self, nodes, chunks):
+        paths = {path for node in nodes for chunk in chunks
+                 for path in node.data_directory.glob(f"replicas/{chunk['chunk_id']}.*")}
+        for path in paths:
+            path.unlink()
+        for node in nodes:
+            run_program("sync", "--file-system", node.data_directory)
+        self._history.write_event("deleted_replicas", paths=sorted(map(str, paths)))
+
     def _corrupt_replicas(self, node):
         """Flips one bit in each of several replica files."""
         paths = sorted(node.data_directory.glob("replicas/*.sealed"))
@@ -310,6 +441,51 @@ class FaultInjector:
         wait_until(lambda: not find_damaged_paths(), 2 * self._cluster.scrub_period_seconds)
         self._history.write_event("scrub", start=start, damaged_paths=find_damaged_paths())
         self._wait_for_recovery()
+
+    def _wait_for_stripes(self):
+        """Returns whether `wait-healthy`, which covers the members of stripes, has succeeded."""
+        self._verify_scrub()
+        start = time.monotonic()
+        process = self._environment.run_as_administrator(
+            "wait-healthy", "--for", "1s", timeout_ms=HEALTH_TIMEOUT_SECONDS * 1000,
+            hang_timeout_seconds=10 * HEALTH_TIMEOUT_SECONDS)
+        self._history.write_event(
+            "repair", start=start, cause="wait-healthy", is_complete=process.returncode == 0,
+            message=process.stderr.decode())
+        return process.returncode == 0
+
+    def _locate_chunks(self, directory, replica_count):
+        """Returns the chunks with `replica_count` replicas of the files that have parity."""
+        chunks = []
+        for path in archive.list_files(self._environment, directory):
+            fsck, layout = (self._environment.run_as_administrator(command, "--json", path)
+                            for command in ("fsck", "locate"))
+            if fsck.returncode or layout.returncode or json.loads(
+                    fsck.stdout)["bytes_without_parity"]:
+                continue
+            chunks += [
+                {"path": path, "chunk_id": extent["chunk_id"],
+                 "servers": {replica["server"] for replica in extent["replicas"]}}
+                for extent in json.loads(layout.stdout) if len(extent["replicas"]) == replica_count]
+        return chunks
+
+    def _locate_cold_chunks(self):
+        return [chunk for directory in ("archive/cold", "archive/converted", "wide")
+                for chunk in self._locate_chunks(directory, replica_count=1)]
+
+    def _choose_holders(self, nodes, chunks, count):
+        holders = [node for node in nodes if any(node.name in chunk["servers"] for chunk in chunks)]
+        return self._random.sample(holders, min(count, len(holders)))
+
+    def _choose_domain(self):
+        """Returns the racks of one zone, or one rack if there are no zones."""
+        node = self._random.choice((self._get_leader(), self._random.choice(self._cluster.nodes)))
+        if node.zone is None:
+            return [node.rack]
+        return sorted({other.rack for other in self._cluster.select_nodes(zone=node.zone)})
+
+    def _select_rack_nodes(self, racks):
+        return [node for node in self._cluster.nodes if node.rack in racks]
 
     def _wait_for_rack_repair(self, rack):
         self._wait_for_repair("rack loss", lambda status: all(

@@ -1,5 +1,7 @@
 """A cluster whose racks are ext4 images with a write cache. Needs root, and private namespaces."""
 
+import collections
+import contextlib
 import dataclasses
 import http.client
 import json
@@ -13,11 +15,31 @@ from pathlib import Path
 
 from .recorder import wait_until
 
-RACKS = tuple(f"rack{number}" for number in range(1, 6))
-# The images are sparse. After 30 minutes, each holds about 2 GiB of files.
-IMAGE_SIZE = 8 << 30
+# The images are sparse. After 30 minutes, they hold about a third of this.
+TOTAL_IMAGE_SIZE = 36 << 30
 DEAD_TIMEOUT_SECONDS = 10
+DELETION_DELAY_SECONDS = 5
 FIRST_GROUP_ID = 61000
+COUNTER_PATTERN = re.compile(rb"^rackfs_(?:master|chunkserver)_(\w+)_total (\S+)", re.MULTILINE)
+
+
+@dataclasses.dataclass(frozen=True)
+class Layout:
+    rack_count: int
+    servers_per_rack: int
+    zone_count: int = 0
+    master_count: int = 5
+    has_cold_class: bool = False
+
+
+LAYOUTS = {
+    "small": Layout(5, 2),
+    # RS(12,6).
+    "racks": Layout(10, 2, has_cold_class=True),
+    # RS(10,8).
+    "zones": Layout(9, 3, zone_count=3, has_cold_class=True),
+}
+MIRROR_LAYOUT = Layout(3, 1, master_count=3)
 
 
 def run_program(*command, **options):
@@ -32,6 +54,7 @@ class Node:
     name: str
     role: str
     rack: str
+    zone: str | None
     port: int
     data_directory: Path
     config_file: Path
@@ -43,7 +66,9 @@ class Node:
 
 
 class LocalCluster:
-    def __init__(self, binary, directory, log_directory, history, scrub_period_seconds):
+    def __init__(self, binary, layout, directory, log_directory, history, scrub_period_seconds):
+        self.layout = layout
+        self.racks = [f"rack{index + 1}" for index in range(layout.rack_count)]
         self.binary = binary
         self.directory = directory
         self.config = directory / "client.toml"
@@ -53,25 +78,35 @@ class LocalCluster:
         self._history = history
         # By rack. The end of one discards the writes that its disk has not flushed.
         self._disk_servers = {}
+        # By process id, as of the last answer of that process.
+        self._counters = {}
 
     def __enter__(self):
         run_program("ip", "link", "set", "lo", "up")
-        for rack in RACKS:
+        self._log_directory.mkdir(exist_ok=True)
+        for rack in self.racks:
             (self.directory / rack).mkdir(parents=True)
-            run_program("mkfs.ext4", "-q", self.directory / f"{rack}.img", f"{IMAGE_SIZE >> 10}k")
+            run_program("mkfs.ext4", "-q", "-m", "0", self.directory / f"{rack}.img",
+                        f"{TOTAL_IMAGE_SIZE // len(self.racks) >> 10}k")
             self._mount_rack(rack)
         settings = (
-            f"liveness.dead_timeout={DEAD_TIMEOUT_SECONDS}s", "gc.deletion_delay=5s",
+            f"liveness.dead_timeout={DEAD_TIMEOUT_SECONDS}s", "parity.interval=10s",
+            f"gc.deletion_delay={DELETION_DELAY_SECONDS}s",
             f"scrub.period={self.scrub_period_seconds}s", "compaction.interval=15s",
             "paxos.snapshot_log_size=1MiB", "session.timeout=10s", "chunk.idle_timeout=10s")
-        run_program(self.binary, "cluster", "up", self.directory, "--chunk-size", "4MiB",
+        options = {"racks": self.layout.rack_count, "zones": self.layout.zone_count,
+                   "chunkservers-per-rack": self.layout.servers_per_rack,
+                   "masters": self.layout.master_count, "chunk-size": "4MiB"}
+        run_program(self.binary, "cluster", "up", self.directory,
+                    *(f"--{name}={value}" for name, value in options.items() if value),
                     *(f"--set={setting}" for setting in settings))
         descriptions = json.loads(
             run_program(self.binary, "cluster", "ps", self.directory, "--json"))
         run_program(self.binary, "cluster", "down", self.directory)
         for index, item in enumerate(descriptions):
             node = Node(
-                item["name"], item["role"], item["rack"], int(item["address"].split(":")[1]),
+                item["name"], item["role"], item["rack"], item.get("zone") or None,
+                int(item["address"].split(":")[1]),
                 Path(item["data_directory"]), Path(item["config_file"]), FIRST_GROUP_ID + index,
                 self.directory / f"{item['name']}.clock")
             node.clock_file.write_bytes(bytes(8))
@@ -81,7 +116,7 @@ class LocalCluster:
 
     def __exit__(self, *_):
         self.kill_nodes(self.nodes)
-        for rack in RACKS:
+        for rack in self.racks:
             run_program("umount", "--lazy", self.directory / rack)
 
     def select_nodes(self, **fields):
@@ -121,20 +156,24 @@ class LocalCluster:
         for rack in racks:
             self._remount_rack(rack)
 
-    def record_cache_hits(self):
-        """Records the bytes that the running chunkservers have served from memory."""
-        hit_bytes = 0
-        for node in self.select_nodes(role="chunkserver"):
-            if node.process is None:
+    def read_counters(self):
+        """Reads the metrics of every node that answers."""
+        for node in self.nodes:
+            if (process := node.process) is None:
                 continue
             address = tomllib.loads(node.config_file.read_text())["http_address"]
-            connection = http.client.HTTPConnection(address)
-            connection.request("GET", "/metrics")
-            hit_bytes += sum(map(float, re.findall(
-                rb"^rackfs_chunkserver_cache_hit_bytes_total (\S+)",
-                connection.getresponse().read(), re.MULTILINE)))
-            connection.close()
-        self._history.write_event("cache", hit_bytes=int(hit_bytes))
+            with (contextlib.suppress(OSError, http.client.HTTPException),
+                  contextlib.closing(http.client.HTTPConnection(address, timeout=0.5)) as client):
+                client.request("GET", "/metrics")
+                self._counters[process.pid] = collections.Counter({
+                    name.decode(): int(float(value))
+                    for name, value in COUNTER_PATTERN.findall(client.getresponse().read())})
+
+    def record_counters(self):
+        """Records lower bounds, because a process counts on between its last answer and its end."""
+        self.read_counters()
+        self._history.write_event(
+            "counters", totals=sum(self._counters.values(), collections.Counter()))
 
     def erase_disk(self, node):
         shutil.rmtree(node.data_directory)

@@ -11,13 +11,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import interfaces, transfers, wide_files, workloads
+from . import archive, interfaces, mirror_writer, transfers, wide_files, workloads
 from .client import Client
 from .history import HistoryWriter, load_events, select_events
 
 DIRECTORIES = (
     "namespace", "register", "records", "snapshot", "object", "stream", "trash", "probe", "burst",
-    "isolation", "retention", "temporary", "transfer", "wide",
+    "isolation", "retention", "temporary", "transfer", "wide", "mirror", "archive",
+    *archive.DIRECTORIES,
 )
 HEALTH_TIMEOUT_SECONDS = 180
 # Of stopping a library client in the middle of an operation.
@@ -38,6 +39,7 @@ def is_healthy(status):
     return (
         status is not None
         and status["chunks"]["under_replicated"] == status["chunks"]["lost"] == 0
+        and status["chunks"]["unavailable"] == status["chunks"]["recoverable"] == 0
         and status["chunkservers"]["suspect"] == 0)
 
 
@@ -145,6 +147,11 @@ def record_workloads(environment, duration_seconds, has_faulty_mount=False):
     """Yields the deadline while the clients run, and waits for them on exit."""
     create_teams(environment)
     create_files(environment, duration_seconds)
+    archive_paths = archive.create_files(environment, Client(environment, "initial"))
+    if environment.has_cold_class:
+        # The first faults then already meet chunks with one copy.
+        environment.run_as_administrator("wait-healthy", "--encoded", "--for", "1s",
+                                         timeout_ms=60_000)
     history = HistoryWriter(environment.output_directory, "recorder")
     with contextlib.ExitStack() as stack:
         start_gateway(environment, stack)
@@ -161,10 +168,14 @@ def record_workloads(environment, duration_seconds, has_faulty_mount=False):
             (workloads.run_bursts, Client(environment, "burst")),
             (transfers.run_transfers, environment, Client(environment, "transfer")),
             (wide_files.run_wide_files, environment, Client(environment, "wide")),
+            (archive.run_archive, Client(environment, "archive"), archive_paths),
+            (mirror_writer.run_mirror_writer, Client(environment, "mirror")),
             (workloads.run_status_monitor, environment,
              HistoryWriter(environment.output_directory, "status")),
             (workloads.run_load_monitor, HistoryWriter(environment.output_directory, "load")),
         ]
+        if environment.has_cold_class:
+            bodies.append((archive.run_conversions, environment, Client(environment, "rules")))
         if mount_client:
             bodies.append((workloads.run_faulty_mount_workload, mount_client, start))
         processes = [

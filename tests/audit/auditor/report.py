@@ -15,6 +15,30 @@ def format_counts(events, key):
     return ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "not run"
 
 
+def count_triggers(events):
+    """Returns how often each mechanism has worked that a check depends on."""
+    totals = collections.Counter()
+    for counters in select_events(events, "counters"):
+        totals.update(counters["totals"])
+    runs = select_events(events, "sync", exit_status=0)
+    changes = select_events(events, "tree_change")
+    return {
+        "bytes read from caches": totals["cache_hit_bytes"],
+        "committed stripes": totals["encoded_stripes"],
+        "chunks reduced to one copy": totals["reduced_chunks"],
+        "stripes vacated by conversions": totals["vacated_stripes"],
+        "bytes decoded for readers": totals["decoded_read_bytes"],
+        "deleted replicas that only parity replaces": sum(
+            len(event["paths"]) for event in select_events(events, "deleted_replicas")),
+        "chunks decoded offline": sum(
+            read["decoded_count"] for read in select_events(events, "offline_read")),
+        "backups": len(select_events(events, "backup", exit_status=0)),
+        "successful runs of sync": len(runs),
+        "of which concurrent with a change": sum(
+            any(run["start"] < change["start"] < run["end"] for change in changes) for run in runs),
+    }
+
+
 def describe_run(events):
     for run in select_events(events, "run"):
         yield f"seed {run['seed']}, {run['end'] - run['start']:.0f} s from time {run['start']:.1f}"
@@ -32,8 +56,8 @@ def describe_run(events):
     layouts = group_events(select_events(events, "wide_layout"), "path").values()
     compacted_count = sum(items[0]["chunk_ids"] != items[-1]["chunk_ids"] for items in layouts)
     yield f"wide files and their snapshots: {len(layouts)}, of which compacted {compacted_count}"
-    for cache in select_events(events, "cache"):
-        yield f"MiB from the caches of the last servers: {cache['hit_bytes'] >> 20 or 'not run'}"
+    for name, count in count_triggers(events).items():
+        yield f"{name}: {count or 'not run'}"
     if loads := select_events(events, "load"):
         averages = [load["average"] for load in loads]
         yield (f"load average {min(averages):.0f} to {max(averages):.0f}, longest scheduling delay "

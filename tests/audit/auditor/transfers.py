@@ -23,11 +23,11 @@ MAX_ATTEMPT_COUNT = 3
 COUNTER_NAMES = {"put": "rchar", "get": "wchar"}
 
 
-def start_command(environment, *arguments):
+def start_command(environment, *arguments, stdout=subprocess.DEVNULL):
     return subprocess.Popen(
         [environment.binary, "--config", environment.get_config("owner"), "--timeout",
          f"{CLIENT_TIMEOUT_SECONDS}s", *arguments],
-        stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        stdout=stdout, stderr=subprocess.PIPE, text=True)
 
 
 def wait_for_result(process):

@@ -177,7 +177,8 @@ def run_status_monitor(environment, history, deadline):
             dead = [server["name"] for server in status["servers"] if server["state"] == "dead"]
             history.write_event(
                 "status", dead_servers=dead,
-                **{key: status[key] for key in ("leader", "chunks", "scrub", "freeze_reason")})
+                **{key: status[key] for key in (
+                    "leader", "chunks", "scrub", "freeze_reason", "parity", "cold")})
         time.sleep(1)
 
 
