@@ -111,3 +111,42 @@ The other five ran on 20 chunkservers with 100 Mbit/s links. The two versions al
 
 These rate targets need a transfer to spread over more servers, which is not built. The bold figures are also regressions. Since dd3b262 a stream
 shrinks its read-ahead after a piece that took over a second. A binary with that comparison disabled regains the rate, but doubles the longest gap.
+
+## Promises of 0.4.0
+
+A model that wrote none of the product listed these from the brief and the manual, and added their checks. The offline read uses
+`tests/cluster/disk_decoder.py`, which shares no code with the product but is by the authors of the cold class.
+
+| Promise | Check | Not checked by the audit |
+|---|---|---|
+| An acknowledged write is synced in three racks, and survives a rack, a power cut and an old disk | `durability`, `three_racks` | |
+| A read is correct or an error, and sees every earlier write | `read_integrity`, `append_visibility`, `wide_files`, `transfers` | |
+| Namespace operations are linearizable, apply once, and pause for at most 15 s | `linearizability`, `exactly_once`, `refusal_has_no_effect`, `failover_time` | |
+| Redundancy returns, without false deaths; the scrub finds bit flips | `repair` (180 s), `no_false_death`, `scrub` | The 25% cap and the formula of the bound |
+| Overload gives retryable refusals, never hangs | `no_hang`, `documented_errors`, `no_crash` | The latency of refusals; fairness |
+| Reports claim no more than the disks hold | `no_false_report`, `no_reported_loss`, `storage_classes` | Metrics and alerts |
+| Teams, revocations, quotas, retention locks and the trash hold | `team_isolation`, `quota`, `retention`, `trash` | Restricted keys, read-only snapshots, TLS, key rotation |
+| Reads and writes continue without a zone, whose servers are not dead before `liveness.zone_timeout` | `zone_outage` | The end of that timeout; adding zones; `drain` of a zone |
+| Data survives the loss of a zone | `durability` after all disks of a zone were erased | The moves that spread chunks over zones again |
+| Encoded data survives the servers that `status` names | `parity_stripes`, `offline_read`, and `durability` after all replicas of a chunk were deleted | Eight servers, which needs 138 |
+| A cold chunk survives six servers, or a zone or rack with a power cut and two disks | `cold_stripes`, `offline_read`, and `durability` after those faults | Codes other than RS(10,8) and RS(12,6); three racks |
+| Every interface works on cold files, during conversions in both directions | All checks of content | Space, rates and the number of seeks |
+| A standard file keeps three copies, and `wait-healthy --encoded` does not return early | `storage_classes` | The time that a conversion takes |
+| Full disks lose nothing | All checks, with the disks of a zone or rack full | A cluster that is completely full |
+| After a restore of the latest backup, the cluster is frozen but readable, and unchanged files are intact | `restore`; the final reads follow it | A restore under load or of an older backup; `recover` |
+| A successful `sync` leaves one instant of the source, a failed one whole files, and the next one continues | `mirror` | Attributes, links, holes, empty directories, `--exclude`, conflicts, failing back |
+| `sync` stops for a restored source | `restore` | |
+| Upgrades lose nothing; 40 PB and 60,000 operations/s | | Everything; see `make test-upgrade` and docs/scale.md |
+
+Faults beyond one zone or rack delete only the replica files of chunks that have parity. Erasing those disks would also destroy chunks that clients
+have just written, which nothing promises to survive.
+
+### Wrong guesses
+
+- The first check of `sync` required each file after a failed run to be a version of *its path*. It failed in three runs, because `sync` renames a directory before
+  it updates or deletes the files in it. The manual promises whole files of several instants, so the check now accepts a whole version of any source file after a failed run.
+  A successful run must still equal one state of the whole tree.
+- With a cold rule on the whole team and `parity.interval = 3s`, short-lived files took the encoders' time, and only 35 to 107 MiB had one copy during the faults.
+  With rules on the long-lived directories and 10 s, that is 150 to 440 MiB.
+- In one run, a paused `put` ended with SIGHUP. The shell that had started the audit exited at about that time, but no other process of its group ended, so the sender is unknown.
+  It did not recur under `setsid`.
