@@ -142,3 +142,32 @@ Seconds of each round of `bench/mirroring.py`. The guest waited 7 s for its host
 | Unchanged: `rsync -a` | 0.712, 0.704, 0.615 | 5.601, 5.469, 5.674 |
 | Unchanged: `put -r --update` | 0.121, 0.118, 0.112 | 0.715, 0.632, 0.584 |
 | 100 changed: `sync` | 0.128, 0.116, 0.136 | 0.109, 0.133, 0.136 |
+
+## Large files
+
+The benchmark behind those rows was unfair. The destination kept each purged copy for `gc.deletion_delay`, so every copy went to 8 GB of untouched memory, and `sync` always ran second. It also favoured
+`sync`, because `put` reads a file on tmpfs twice. It now frees each copy, discards a first one, alternates the order, and keeps the local files on a disk. Its figures are not comparable with those above.
+
+In a profile of four files of 700 MiB, both commands have the same busiest client thread: the loop that encrypts and sends, with 1.18 CPU s for `put` and 1.15 for `sync`. The source's loop also takes 1.15 s, in parallel, and
+the chunkservers take 17.6 s instead of 15.4. I expected the handoffs between the two clients to matter, but no transfer thread had a tenth of a loop's time.
+
+The profile hid a defect that only slow disks show. The two clients shared 768 MiB for wide transfers, and each planned as if it had them alone. The read-ahead took that memory, and left the writers too little for their chains.
+**Simulated** MB/s for 3,000 MiB on 120 reference servers with 10 Gbit/s each way, with a program that copies segments as `sync` does. One file has four segments. `put` has 1,052 to 1,086.
+
+| `memory` of the source; destination | 4 segments | 16 | 32 |
+|---|---|---|---|
+| 1 GiB each, shared (before) | 573, 551, 807 | 875, 885, 913 | 912 |
+| 256 MiB; 1 GiB, so that reads have no wide memory | 876 | 1,064 | 929 |
+| 512 MiB; 1 GiB, shared | 923 | | |
+| 384; 896 MiB, separate | 977 | | |
+| **512; 768 MiB, separate** | 1,029, 1,048, 1,002 | 1,047, 1,016, 1,046 | 948 |
+
+The chosen row has the same total as the first. Twelve segments with one chain each, as in `put`, gave 666 with shared memory and 1,041 without wide reads, in 12 extents instead of 96. That was not built: `put` halves running segments,
+and each division would discard a read-ahead. **A mirrored file therefore has the extents of a stream**, about one for 32 MiB.
+
+On real processes with two clusters of 15 servers at 100 Mbit/s, where memory is no limit, and before that change, in seconds:
+
+| | `put -r` | `sync` |
+|---|---|---|
+| One file of 700 MiB | 20.1, 18.5, 18.7 | 18.0, 17.2, 17.0 |
+| Four files of 175 MiB | 15.8, 15.9, 15.2 | 15.7, 15.0, 15.2 |

@@ -25,8 +25,11 @@ struct ClientConfig {
   uint64_t max_bytes_per_second = 0;
   // The most file data that the client buffers, at least 128 MiB. The part above 256 MiB, and at
   // most three quarters, is for transfers that are faster than one disk, which need about one
-  // second of their rate. The clients of a process share that part.
+  // second of their rate.
   uint64_t memory_bytes = uint64_t{1} << 30;
+  // If true, that part is shared with the other such clients of the process. Clear it for a copy
+  // from one client to another, whose read-ahead would otherwise take the memory of its writes.
+  bool shares_wide_memory = true;
   // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 16 MiB are
   // refused at their start while their disks have too many such requests pending. Otherwise they
   // wait behind those.

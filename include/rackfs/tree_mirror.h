@@ -82,6 +82,7 @@ struct MirrorResult {
 // changes atomically, and replaced files go to the trash. The call blocks, and a repetition
 // continues after any interruption. `source` needs only read access, and both clusters need feature
 // level 4. From then on, both clients wait under overload instead of refusing early.
+// Large files are copied faster if neither client has ClientConfig::shares_wide_memory.
 // docs/mirroring.md has the details.
 MirrorResult MirrorTree(Client& source, const std::string& source_directory, Client& destination,
                         const std::string& destination_directory,

@@ -25,7 +25,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
       : config_(config),
         fetch_workers_(driver_->GetRuntime(), config),
         core_(driver_->GetRuntime(), std::move(config), &fetch_workers_,
-              {.shares_wide_memory = true}, GetBootTime) {}
+              {.shares_wide_memory = config_.shares_wide_memory}, GetBootTime) {}
 
   static ClientLoop& FromClient(Client& client) { return *client.loop_; }
 

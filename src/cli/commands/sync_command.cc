@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <condition_variable>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include "cli/interruption.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
+#include "common/client_buffer_limits.h"
 #include "common/metrics.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -144,6 +146,14 @@ absl::Status RunCommand(const Synchronization& synchronization) {
                               "the destination is not in sync; the same command continues");
 }
 
+// Gives the client `quarter_count` quarters of its memory, and shares none of it.
+absl::StatusOr<std::unique_ptr<Client>> CreateClient(ClientConfig config, uint64_t quarter_count) {
+  config.memory_bytes =
+      std::max(GetBaseMemoryBytes(config.memory_bytes), config.memory_bytes / 4 * quarter_count);
+  config.shares_wide_memory = false;
+  return Client::Create(std::move(config));
+}
+
 }  // namespace
 
 void AddSyncCommand(Command& root) {
@@ -183,8 +193,9 @@ void AddSyncCommand(Command& root) {
     // The limit of the destination alone would let read-ahead exceed it on the link to the source.
     ClientConfig limited_config = source_config;
     limited_config.max_bytes_per_second = destination_config.max_bytes_per_second;
-    ASSIGN_OR_RETURN(const auto source, Client::Create(limited_config));
-    ASSIGN_OR_RETURN(const auto destination, Client::Create(destination_config));
+    // Together they use no more than two clients that share. See journal/mirroring.md.
+    ASSIGN_OR_RETURN(const auto source, CreateClient(limited_config, /*quarter_count=*/2));
+    ASSIGN_OR_RETURN(const auto destination, CreateClient(destination_config, /*quarter_count=*/3));
     MirrorOptions options = {.delete_extraneous = deletes,
                              .excluded_patterns = excluded_patterns,
                              .is_dry_run = is_dry_run,
