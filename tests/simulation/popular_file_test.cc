@@ -1,11 +1,9 @@
-#include <array>
-#include <deque>
-
 #include "metadata/state_driver.h"
 #include "protocol/cache_methods.h"
 #include "protocol/master_methods.h"
 #include "simulation/harness/control_fixture.h"
 #include "simulation/harness/reader_crowd.h"
+#include "simulation/harness/silent_rack_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -101,23 +99,8 @@ TEST_F(PopularFileTest, ReadersFallBackToTheReplicasIfAllOtherServersAreSilent) 
   });
 }
 
-TEST_F(PopularFileTest, ReadsOnFullLinksLeaveASilentRackWithinFiveSeconds) {
-  options_ = {.chunkservers_per_rack = 4, .master = MasterSettings()};
-  options_.bandwidth.host_bandwidth = 12'500'000;
-  StartCluster(128);
-  const std::array paths = {"/0", "/1", "/2", "/3"};
-  for (const char* path : paths) ASSERT_OK(WriteFile(path));
-  std::deque<ReaderCrowd> crowds;
-  for (const char* path : paths) crowds.emplace_back(*cluster_, 8, path, content_);
-
-  GetWorld().RunFor(5s);
-  for (ServerNode* node : SelectNodes("chunkserver0-")) node->process->Pause();
-
-  for (ReaderCrowd& crowd : crowds) {
-    const ReaderCrowd::Outcome outcome = crowd.WaitForReaders();
-    EXPECT_OK(outcome.status);
-    EXPECT_LE(ToSeconds(outcome.max_wait), 5);
-  }
+TEST_F(SilentRackTest, ReadsOnFullLinksLeaveASilentRackWithinFiveSeconds) {
+  EXPECT_LE(MeasureMaxWaitSeconds(/*rack_index=*/0), 5);
 }
 
 TEST_F(PopularFileTest, CachedCopiesDoNotCountAsRedundancy) {
