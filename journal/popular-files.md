@@ -71,3 +71,14 @@ A later sweep over the five racks and six times from 4 to 6.5 s gave 2.7 to 5.6 
 
 With 200 MiB on 40 reference servers and a load average of 50 to 67, two crowds of 64 readers got 3,458 and 3,626 MB/s, and waited at most 1 s for data. 500 readers got 3,844 MB/s,
 none failed, and the longest wait was 5.8 s. The copies in memory thus suffice, and replicas on disk were not built.
+
+## What limits 64 readers
+
+The benchmark's median of 2,257 MB/s misses 2,500. **Simulated**, three seeds get 3,649 to 3,705 with a longest wait under 1 s, and 500 readers of 32 MiB get 3,007 and wait at most 4.1 s.
+The [measured runs](main-job-scenarios.md#single-transfers-of-f39eb8c9) fall with the time for which the guest waited for its host's CPUs: 2,533 and 2,706 at 39 and 91 s, 2,526 at 199, 2,257 at 472 and 1,716 at 563.
+
+A profile of 32 `cat` commands on 15 servers with TLS and without emulated hardware had 1.9 CPU s for each GiB, half in the servers and half in the clients. The kernel took 63% of it, including 22% for clearing new pages, AES took 14%, and all of rackfs's own
+code 10%. No change of the cache would therefore gain much.
+
+A block remembers its readers for as long as each follows the last within two seconds. In two simulated series of consecutive reads of 1,500 MiB, a later reader got 327 and 371 MB/s instead of over 1,000.
+A trace of one showed the narrow window of a popular file for 3 s. That was not changed.

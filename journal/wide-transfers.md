@@ -132,6 +132,37 @@ and can exceed a quarter below about 16 GiB. Avoiding it means finishing on one 
 On 20 servers with 100 Mbit/s, a pipe writes 5.5 links and `cat` reads 14.5, and 48 readers of one file get 64% of all links. On five emulated disks beside 16 streams, a repair of 2 GB took 46 s,
 as with 0.3.0, on a loaded machine. Its bound is 44.5 s at the 122 MB/s of synced transfers, and 37 s at the sequential rate.
 
+## Reads behind a pipe
+
+`cat` had 945 MB/s where the library had 1,083. **Simulated**, 5,200 MiB that `put` wrote are read at 1,171 of 1,250 MB/s, so the protocol is no limit for an application that takes no time. The benchmark's pipe and verification
+[take only about 1,800 MB/s](gateway-throughput.md#reads-the-benchmarks-consumer-was-a-limit). With such an application, the rate in steps of 0.25 s shows the limit:
+
+    176 335 251 528 1673 1996 1199 301 1493 1656 1363 838 1056 1556 1908 843 742 855 1635    (2,000 MB/s)
+
+An extent of 256 MiB comes from three disks at about 300 MB/s. The first one costs 0.85 s, and each later one stalls the stream unless it has started that long before. A window of 816 MiB is only 0.4 s of such an application's time.
+The rows give the distance at which a piece starts, from the window W and the rest R of its extent. All buffer at most W. MB/s of four seeds at 1,800 MB/s:
+
+| Distance | |
+|---|---|
+| W (before) | 1,095, 1,056, 1,092, 1,096 |
+| 2 W | 996, 977, 967, 1,007 |
+| W + 2 R | 1,050, 1,009, 1,043, 1,050 |
+| 0.7 W + 2 R | 1,126, 1,103, 1,118, 1,129 |
+| 0.5 W + 3.5 R | 1,132, 1,094, 1,138, 1,126 |
+| 0.3 W + 3 R | 1,105, 1,084, 1,120, 1,102 |
+
+I expected any longer distance to help, but distant pieces then take the link and the memory from the next ones. Twice the memory changed two runs at 1,500 MB/s by 0 and 2%. The code uses **0.5 W + 3 R** from a width of 20 on, and W below 10:
+
+| Simulated, before: after | 5,200 MiB, two seeds | 3,100 MiB | 1,500 MiB |
+|---|---|---|---|
+| After `put`, at 1,800 MB/s | 1,095: 1,127; 1,056: 1,101 | 1,039: 1,055 | 910: 992 |
+| After `put`, without a limit | 1,171: 1,144; 1,133: 1,141 | 1,082: 1,117 | |
+| After a stream, at 1,800 MB/s | 1,189: 1,182; 1,188: 1,183 | 1,137: 1,139 | 1,036: 1,045 |
+| `get` after `put` | 1,176: 1,187; 1,177: 1,180 | 1,208: 1,196 | 1,140: 1,132 |
+
+Only shorter first extents would remove the remaining 0.85 s. `get` has four streams and the mount's file has stripes, so both are within 6% of the link in this simulation at 5,200 MiB. Their [measured misses](main-job-scenarios.md#single-transfers-of-f39eb8c9) have another cause.
+The mount's follow the time for which the guest waited for its host's CPUs: 509, 818 and 1,005 MB/s at 563, 472 and 199 s. `get` had 950 to 1,063 in those runs, and also fills [new pages of one file](local-transfers.md#one-large-file).
+
 ## Open
 
 - A stream 30 ms away needs more than its 880 MiB to ride out a slow connection.
