@@ -318,6 +318,27 @@ TEST_F(DiskFaultTest, ReserveRefusesWritesBeforeTheDiskIsFull) {
   EXPECT_TRUE(AwaitHeartbeat(first_).disks(0).accepts_writes());
 }
 
+TEST_F(DiskFaultTest, PendingWritesDoNotTakeTheReserve) {
+  constexpr uint64_t kCapacityBytes = 16 * kMiB;
+  constexpr uint64_t kReserveBytes = kCapacityBytes / 100 * 2;
+  conditions_.capacity_bytes = kCapacityBytes;
+  world_.RunFor(2s);
+  // Each refresh of the free space finds frames that the disk has not written yet.
+  conditions_.slowdown_factor = 100;
+  const auto fill_disk = [this](TestChunk chunk) -> Task<absl::Status> {
+    for (uint64_t offset = 0;; offset += 4 * kBlockBytes) {
+      CO_RETURN_IF_ERROR(co_await WriteFrame({&first_}, chunk, offset, 4 * kBlockBytes));
+    }
+  };
+  std::vector<Task<absl::Status>> writes;
+  while (writes.size() < 16) writes.push_back(fill_disk(MakeChunk(4 * kMiB)));
+  for (const absl::Status& status : Await(WaitForAll(runtime_, std::move(writes)))) {
+    EXPECT_EQ(GetReason(status), ErrorReason::kNoSpace) << status;
+  }
+  world_.RunFor(3s);
+  EXPECT_GE(AwaitHeartbeat(first_).disks(0).available_bytes(), kReserveBytes);
+}
+
 TEST_F(DiskFaultTest, CompletelyFullDiskStillRestartsReadsSealsAndDeletes) {
   const TestChunk chunk = WriteChunk({&first_}, MakeChunk(300'000));
   conditions_.is_full = true;

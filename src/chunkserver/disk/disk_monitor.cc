@@ -87,8 +87,11 @@ Task<> DiskMonitor::RunChecks() {
 }
 
 Task<> DiskMonitor::RefreshSpace() {
+  const uint64_t sampled_write_bytes = finished_write_bytes_;
   const absl::StatusOr<DiskSpace> space = co_await device_.Run(device_.GetDisk().GetSpace());
-  if (space.ok()) space_ = *space;
+  if (!space.ok()) co_return;
+  space_ = *space;
+  unsampled_write_bytes_ = started_write_bytes_ - sampled_write_bytes;
 }
 
 Task<> DiskMonitor::ProbeDisk() {
@@ -140,7 +143,7 @@ absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, SpaceUse use) {
   uint64_t protected_bytes = GetReserveBytes();
   if (use == SpaceUse::kCompaction) protected_bytes /= 2;
   if (use == SpaceUse::kUrgentRepair) protected_bytes /= 4;
-  if (space_.available_bytes < bytes + protected_bytes) {
+  if (space_.available_bytes < bytes + unsampled_write_bytes_ + protected_bytes) {
     return WithReason(absl::ResourceExhaustedError(absl::StrFormat(
                           "disk is full: path=%s bytes=%d available_bytes=%d reserve_bytes=%d",
                           path_, bytes, space_.available_bytes, GetReserveBytes())),

@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "chunkserver/chunkserver_options.h"
 #include "chunkserver/disk/corruption_score.h"
 #include "chunkserver/disk/device.h"
@@ -58,6 +60,13 @@ class DiskMonitor {
   // Returns Unavailable if the disk is quarantined, so that it acknowledges no write.
   absl::Status ReserveSpace(uint64_t bytes, SpaceUse use = SpaceUse::kOrdinary);
 
+  // Keeps `bytes` of a queued write reserved across RefreshSpace(), whose sample of the file system
+  // may lack them, until the result is destroyed.
+  [[nodiscard]] auto TrackPendingWrite(uint64_t bytes) {
+    started_write_bytes_ += bytes;
+    return absl::Cleanup([this, bytes] { finished_write_bytes_ += bytes; });
+  }
+
   // New chunks stop before writes do, so that open chunks can usually be completed.
   bool HasSpaceForNewChunks() const { return space_.available_bytes > GetMinAvailableBytes(); }
 
@@ -91,6 +100,11 @@ class DiskMonitor {
   prometheus::Gauge& unhealthy_metric_;
   CorruptionScore corruption_score_{device_};
   DiskSpace space_;
+  // Totals of TrackPendingWrite().
+  uint64_t started_write_bytes_ = 0;
+  uint64_t finished_write_bytes_ = 0;
+  // The bytes of the writes that were pending while `space_` was sampled.
+  uint64_t unsampled_write_bytes_ = 0;
   Duration mean_wait_{};
   // See DiskHealth.failing_balance_seconds.
   Duration failing_balance_{};

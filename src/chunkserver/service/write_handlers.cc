@@ -198,6 +198,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
       co_await ComputeFrameChecksums(disk, offset, request.payload);
   const auto writer = QueueFrame(position, request, checksums, *std::move(ticket));
   if (!writer.ok()) co_return WithFailedDisk(writer.status(), disk_id);
+  const auto pending_write = disk.monitor.TrackPendingWrite(length + kSectorBytes);
   const std::optional<uint32_t> prefix_crc32c = (*writer)->FindPrefixCrc32c(offset + length);
 
   const auto wait_until =
