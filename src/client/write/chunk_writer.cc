@@ -213,7 +213,8 @@ void ChunkWriter::LeaveSlowConnection() {
   const TimePoint now = context_.runtime.GetTime();
   if (!stream_lane_ || delivery_time_ < now - kLinkMonitorInterval ||
       !send_window.GetStragglerDetector().TryLeaveChain(GetOldestSendTime(), now,
-                                                        send_window.GetPath().GetRoundTripTime())) {
+                                                        send_window.GetPath().GetRoundTripTime(),
+                                                        GetBytesPerSecond())) {
     return;
   }
   context_.chunk_pool.AvoidStreamLane(chunk_, *stream_lane_);
@@ -345,8 +346,8 @@ Task<> ChunkWriter::SendFrame([[maybe_unused]] std::shared_ptr<ChunkWriter> self
     const TimePoint now = context_.runtime.GetTime();
     rate_.FinishRequest(chain_sample, frame->data.size(), now);
     if (status_.ok() && stream_lane_) {
-      context_.send_window.GetStragglerDetector().RecordAcknowledgement(send_time, now,
-                                                                        frame->data.size());
+      context_.send_window.GetStragglerDetector().RecordAcknowledgement(
+          send_time, now, frame->data.size(), GetBytesPerSecond());
     }
     context_.send_window.GetRate().FinishRequest(client_sample, frame->data.size(), now);
   }
