@@ -323,6 +323,9 @@ Task<absl::Status> ReplicaWriter::WriteBatch() {
   batch_.clear();
   CO_RETURN_IF_ERROR(status);
   written_length_ = last_record.GetChunkEnd();
+  // A stream needs the replies to these frames to send more. Those to a single burst wait for its
+  // sync, or until the writer is idle.
+  if (replica_->index.GetChunkEnd() - synced_length_ > kWriteBurstBytes) progress_.NotifyAll();
   if (should_sync) RecordSync(written_length_);
   // Precedes the release of `slot`, so that the sync joins those that wait for this write.
   StartSyncing();

@@ -66,6 +66,27 @@ TEST_F(SpinningDiskTest, PreallocatesNothingOnANearlyFullDiskOrOnFlash) {
   EXPECT_GT(third_.disk->GetPreallocatedBytes(), 0);
 }
 
+TEST(ReplicaWriterTest, ReportsAWrittenBatchWhileLaterOnesAreQueued) {
+  SimulatedWorld world;
+  SimulatedDisk& simulated_disk = world.AddHost("host").AddDisk("/data");
+  SimulatedProcess& process = world.StartProcess("host");
+  const std::shared_ptr<Disk> disk = process.GetRuntime().OpenDisk("/data").value();
+  ASSERT_OK(world.RunTask(process, FormatDisk(process.GetRuntime(), *disk, "test")));
+  simulated_disk.GetConditions().bytes_per_second = 100'000'000;
+  Device device(process.GetRuntime(), *disk, {});
+  const auto writer =
+      std::make_shared<ReplicaWriter>(std::make_shared<ReplicaFile>(device, ChunkId{1}));
+  const Buffer frame = Buffer::AllocateZeroed(kMiB);
+  for (uint64_t offset = 0; offset < 4 * kWriteBurstBytes; offset += kMiB) {
+    ASSERT_OK(writer->Append(offset, frame, ComputeBlockChecksums(offset, frame.GetView()), {}));
+  }
+
+  ASSERT_OK(world.RunTask(process, writer->WaitUntilWritten(2 * kWriteBurstBytes, kNoDeadline)));
+
+  EXPECT_LT(simulated_disk.GetCounters().written_bytes, 3 * kWriteBurstBytes);
+  world.RunTask(process, writer->WaitUntilIdle());
+}
+
 // Its first sync fails after 1 s. As in Linux, concurrent and later syncs do not see that error.
 class FailingSyncFile : public File {
  public:
