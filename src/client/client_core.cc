@@ -127,7 +127,7 @@ std::shared_ptr<StreamWriter> ClientCore::OpenSegmentWriter(FileId file_id, uint
 
 Task<absl::StatusOr<size_t>> ClientCore::GetSegmentWriterLimit(size_t open_count, Duration delay) {
   co_await context_->runtime.Sleep(delay);
-  co_return ComputeSegmentWriterLimit(*context_, open_count);
+  co_return ComputeChainShare(*context_, open_count);
 }
 
 Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buffer data,

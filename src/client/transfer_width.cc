@@ -39,10 +39,12 @@ void PathEstimator::RecordPathRate(double bytes_per_second) {
   peak_path_rate_ = std::max(kPeakRateDecay * peak_path_rate_, bytes_per_second);
 }
 
+double PathEstimator::GetConnectionBytesPerSecond() const {
+  return kConnectionWindowBytes / ToSeconds(GetRoundTripTime() + 1us);
+}
+
 double PathEstimator::GetBytesPerSecond() const {
-  const double connection_rate =
-      kConnectionWindowBytes / ToSeconds(min_round_trip_time_.value_or(0s) + 1us);
-  return std::max(std::min(bandwidth_, connection_rate), peak_path_rate_);
+  return std::max(std::min(bandwidth_, GetConnectionBytesPerSecond()), peak_path_rate_);
 }
 
 bool PathEstimator::IsLimitedByServers() const {

@@ -49,6 +49,8 @@ class PathEstimator {
   double GetConfiguredBytesPerSecond() const { return bandwidth_; }
   // False if the round trip limits a path, or if one has clearly exceeded the configured rate.
   bool IsLimitedByServers() const;
+  // True if one connection carries less than the configured rate.
+  bool IsLimitedByRoundTrip() const { return GetConnectionBytesPerSecond() < bandwidth_; }
 
   // Returns the number of paths that deliver `bytes_per_second` together if each reaches the
   // fraction `utilization` of GetBytesPerSecond(). A transfer that follows this number widens while
@@ -59,6 +61,8 @@ class PathEstimator {
   uint64_t GetRoundTripBytes() const;
 
  private:
+  double GetConnectionBytesPerSecond() const;
+
   // The default of network.host_bandwidth applies until a server reports its own.
   double bandwidth_ = 125e6;
   double peak_path_rate_ = 0;

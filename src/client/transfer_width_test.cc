@@ -25,6 +25,7 @@ TEST(RateEstimatorTest, AddsConcurrentRequestsAndIgnoresIdleTime) {
 TEST(PathEstimatorTest, WidthFollowsTheReportedBandwidth) {
   PathEstimator path;
   path.RecordReply(10'000'000, 1ms);
+  EXPECT_FALSE(path.IsLimitedByRoundTrip());
   EXPECT_EQ(path.GetWidth(0, 0.5), 1);
   EXPECT_EQ(path.GetWidth(5e6, 0.5), 1);
   EXPECT_EQ(path.GetWidth(38e6, 0.5), 8);
@@ -36,6 +37,7 @@ TEST(PathEstimatorTest, LongRoundTripLimitsAPathUnlessOneHasBeenFaster) {
   path.RecordReply(1'000'000'000, 30ms);
   // Queueing does not lengthen the estimate.
   path.RecordReply(1'000'000'000, 300ms);
+  EXPECT_TRUE(path.IsLimitedByRoundTrip());
   EXPECT_NEAR(path.GetBytesPerSecond(), 105e6, 1e6);
   EXPECT_NEAR(path.GetRoundTripBytes(), 3 * kMiB, 1e3);
 

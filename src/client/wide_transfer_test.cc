@@ -170,7 +170,7 @@ TEST_F(LargeChunkWideTest, StreamThatWidensAgainReturnsToItsChunks) {
 
   ASSERT_OK(WaitForResult(write));
   // One for each chain that the 32 disks permit.
-  EXPECT_LE(CountChunks(), 9);
+  EXPECT_LE(CountChunks(), 10);
   ExpectContent("/file", data_.GetView());
 }
 

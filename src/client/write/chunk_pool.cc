@@ -21,9 +21,6 @@ constexpr size_t kMaxPooledChunkCount = 256;
 // of a session and the 1,024 that the default quota.overhead_allowance covers.
 constexpr size_t kMaxIdleLeaseCount = 512;
 
-// Without a choice of disks, the masters would have to leave their copysets.
-constexpr size_t kMinSpareDiskCount = 2;
-
 constexpr Duration kLaneAvoidanceTime = 90s;
 
 constexpr Duration kReleaseDelay = 20ms;
@@ -170,7 +167,11 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   const uint64_t spare_count = avoided_disk_ids.empty() ? 0 : 3;
   proto::MutationRequest request;
   proto::AllocateChunks& allocation = *request.mutable_allocate_chunks();
-  allocation.set_count(std::clamp(waiter_count_ + spare_count, batch_size_, kMaxBatchSize));
+  // The chunks of one allocation do not avoid each other, and collide if few disks are left.
+  const bool has_few_idle_disks =
+      CanAddDisjointChain() && 2 * CountChains() * kReplicaCount >= cluster_disk_count_;
+  const uint64_t needed_count = has_few_idle_disks ? 1 : waiter_count_;
+  allocation.set_count(std::clamp(needed_count + spare_count, batch_size_, kMaxBatchSize));
   allocation.set_rack(context_.config.rack);
   allocation.mutable_avoided_disk_ids()->Add(avoided_disk_ids.begin(), avoided_disk_ids.end());
   // Two chains through one disk are no faster than one, and the load that the masters know lags.
@@ -202,34 +203,47 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
   allocation_end_.NotifyAll();
 }
 
+bool ChunkPool::ShouldAvoidStreams() const {
+  return context_.memory.write_stream_count > 0 && leases_.size() <= kMaxTransferWidth;
+}
+
 std::vector<DiskId> ChunkPool::ListBusyDisks(size_t max_count) const {
-  if (context_.memory.write_stream_count == 0 || leases_.size() > kMaxTransferWidth) return {};
-  std::vector<DiskId> disk_ids;
-  // A full chunk leaves its disks soon, so it comes last, and only with a backlog.
-  for (const bool is_full : {false, true}) {
-    for (const OpenChunk* lease : leases_) {
-      const ChunkWriter& chunk = *lease->writer;
-      if (chunk.CanAppend(1) == is_full ||
-          (is_full && chunk.GetPendingBytes() < context_.write_tuning.burst_bytes))
-        continue;
-      if (disk_ids.size() + kReplicaCount > max_count)
-        return is_full ? disk_ids : std::vector<DiskId>();
-      for (const proto::ReplicaLocation& replica : chunk.GetChunk().replicas()) {
-        disk_ids.push_back(replica.disk_id());
-      }
+  if (!ShouldAvoidStreams()) return {};
+  std::map<DiskId, size_t> loads;
+  for (const OpenChunk* lease : leases_) {
+    const ChunkWriter& chunk = *lease->writer;
+    // A full chunk leaves its disks soon, so it counts half, and only with a backlog.
+    const bool is_full = !chunk.CanAppend(1);
+    if (is_full && chunk.GetPendingBytes() < context_.write_tuning.burst_bytes) continue;
+    for (const proto::ReplicaLocation& replica : chunk.GetChunk().replicas()) {
+      loads[replica.disk_id()] += is_full ? 1 : 2;
     }
   }
+  // Disks with equal loads are dropped together, which leaves the choice among them to the masters.
+  for (size_t load = 1; loads.size() > max_count; ++load) {
+    std::erase_if(loads, [load](const auto& entry) { return entry.second == load; });
+  }
+  std::vector<DiskId> disk_ids;
+  disk_ids.reserve(loads.size());
+  for (const auto& [disk_id, load] : loads) disk_ids.push_back(disk_id);
   return disk_ids;
 }
 
 size_t ChunkPool::GetAvoidableDiskCount(size_t chunk_count) const {
-  return cluster_disk_count_ -
-         std::min(cluster_disk_count_, chunk_count * kReplicaCount + kMinSpareDiskCount);
+  return cluster_disk_count_ - std::min(cluster_disk_count_, chunk_count * kReplicaCount);
+}
+
+size_t ChunkPool::CountChains() const {
+  return std::ranges::count_if(leases_,
+                               [](const OpenChunk* lease) { return lease->writer->CanAppend(1); });
+}
+
+bool ChunkPool::CanAddDisjointChain() const {
+  return ShouldAvoidStreams() && CountChains() * kReplicaCount <= GetAvoidableDiskCount(1);
 }
 
 bool ChunkPool::CollidesWithStream(const ChunkWriter& chunk) const {
-  if (chunk.GetDurableLength() == 0 || ListBusyDisks(GetAvoidableDiskCount(1)).empty())
-    return false;
+  if (chunk.GetDurableLength() == 0 || !CanAddDisjointChain()) return false;
   const auto has_disk = [&](const proto::ReplicaLocation& replica) {
     return std::ranges::count(chunk.GetChunk().replicas(), replica.disk_id(),
                               &proto::ReplicaLocation::disk_id) > 0;

@@ -69,11 +69,17 @@ class ChunkPool {
   void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
   void StartAllocation(TimePoint deadline);
   Task<> AllocateChunks(TimePoint deadline);
-  // Returns at most `max_count` disks of the chunks that this client is streaming to, or none if
-  // those that take further frames have more.
+  // False without write streams, and with so many chunks that they spread evenly anyway.
+  bool ShouldAvoidStreams() const;
+  // Returns at most `max_count` disks of the chunks that this client is streaming to, preferring
+  // those with the most chunks.
   std::vector<DiskId> ListBusyDisks(size_t max_count) const;
   // Returns how many disks an allocation of `chunk_count` chunks can avoid.
   size_t GetAvoidableDiskCount(size_t chunk_count) const;
+  // Returns the number of leased chunks that take further frames.
+  size_t CountChains() const;
+  // Returns true if the cluster has enough disks for a stream's chain beside those chunks.
+  bool CanAddDisjointChain() const;
   // Returns true if a new chunk would be faster than `chunk`, which shares a disk with a stream.
   bool CollidesWithStream(const ChunkWriter& chunk) const;
   void UpdateBatchSize();

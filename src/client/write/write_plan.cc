@@ -8,7 +8,7 @@
 namespace rackfs {
 namespace {
 
-// A new stream may use this many chains for two stripes each before its rate justifies them.
+// New streams may share this many chains for two stripes each before their rate justifies them.
 // Meanwhile, a new client on idle servers gets as many for each chain that its rate fills.
 constexpr size_t kInitialChainCount = 4;
 
@@ -30,14 +30,15 @@ constexpr double kMaxFirstStripeSeconds = 1;
 // open chunk and shortens the stripes. The probing chains need half of that, and idle servers.
 constexpr double kMinChainUtilization = 0.7;
 constexpr size_t kProbingChainCount = 3;
+// Over a long round trip, TCP keeps many connections far below their limit for seconds. Their low
+// rate then calls for more chains, and does not indicate a full link or a busy cluster.
+constexpr double kMinDistantChainUtilization = 1.0 / 6;
 
 // Chains gain nothing from sharing a full link or disk, and lose on a spinning one. With more of
 // the disks in use, the masters rarely find three idle ones in three racks.
-constexpr double kMaxUsedDiskFraction = 0.85;
-// Segments commit independently, so a shared disk slows only its own chains.
-constexpr double kMaxSegmentDiskFraction = 0.9;
+constexpr double kMaxUsedDiskFraction = 0.9;
 
-size_t ComputeClientWidth(ClientContext& context, double max_disk_fraction) {
+size_t ComputeClientWidth(ClientContext& context) {
   SendWindow& send_window = context.send_window;
   const PathEstimator& path = send_window.GetPath();
   const double rate = send_window.GetRate().GetBytesPerSecond();
@@ -54,23 +55,24 @@ size_t ComputeClientWidth(ClientContext& context, double max_disk_fraction) {
       width = std::max(width, path.GetWidth(rate, 1.0 / kInitialChainCount));
     }
   }
+  // Distant chains hold their credits for longer, which alone makes servers report congestion. On
+  // flash, further chains cost other clients no seeks.
+  if (path.IsLimitedByRoundTrip() &&
+      !(send_window.HasRecentCongestion() && send_window.HasSlowSyncs())) {
+    width = std::max(width, path.GetWidth(rate, kMinDistantChainUtilization));
+  }
   const auto disk_count = static_cast<double>(context.chunk_pool.GetClusterDiskCount());
   if (!(send_window.HasSlowSyncs() || path.IsLimitedByServers()) || disk_count == 0) return width;
   const auto disjoint_count =
-      static_cast<size_t>(std::lround(max_disk_fraction * disk_count / kReplicaCount));
+      static_cast<size_t>(std::lround(kMaxUsedDiskFraction * disk_count / kReplicaCount));
   return std::min(width, std::max(disjoint_count, kProbingChainCount));
-}
-
-size_t ComputeChainShare(ClientContext& context, size_t stream_count, double max_disk_fraction) {
-  const size_t width = ComputeClientWidth(context, max_disk_fraction);
-  const size_t total_count = std::max({context.memory.write_stream_count, stream_count, size_t{1}});
-  return (width * stream_count + total_count - 1) / total_count;
 }
 
 }  // namespace
 
-size_t ComputeSegmentWriterLimit(ClientContext& context, size_t open_count) {
-  return ComputeChainShare(context, open_count, kMaxSegmentDiskFraction);
+size_t ComputeChainShare(ClientContext& context, size_t stream_count) {
+  const size_t total_count = std::max({context.memory.write_stream_count, stream_count, size_t{1}});
+  return (ComputeClientWidth(context) * stream_count + total_count - 1) / total_count;
 }
 
 WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool may_stripe) {
@@ -80,7 +82,7 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
   const auto get_share = [&](uint64_t bytes) {
     return std::max(bytes / stream_count, kWriteBurstBytes);
   };
-  const size_t chain_count = may_stripe ? ComputeChainShare(context, 1, kMaxUsedDiskFraction) : 1;
+  const size_t chain_count = may_stripe ? ComputeChainShare(context, 1) : 1;
   const double wide_demand_bytes = std::max(
       context.send_window.GetRate().GetBytesPerSecond() * kMaxWindowSeconds,
       static_cast<double>((chain_count - 1) * tuning.min_stripe_bytes) / kStripeWindowFraction);
@@ -106,7 +108,8 @@ WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool 
     plan.stripe_bytes = std::max(plan.stripe_bytes, stripes_bytes / chain_count);
   }
   if (may_stripe && written_bytes <= 2 * kInitialChainCount * tuning.min_stripe_bytes) {
-    plan.chain_count = std::max(chain_count, kInitialChainCount);
+    plan.chain_count =
+        std::max(chain_count, (kInitialChainCount + stream_count - 1) / stream_count);
   }
   if (plan.chain_count > 1) {
     const double path_rate = context.send_window.GetPath().GetBytesPerSecond();

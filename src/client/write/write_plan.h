@@ -22,7 +22,7 @@ struct WritePlan {
 // stream keeps to one chain.
 WritePlan ComputeWritePlan(ClientContext& context, uint64_t written_bytes, bool may_stripe);
 
-// Returns the number of chains for an upload that has `open_count` of the client's write streams.
-size_t ComputeSegmentWriterLimit(ClientContext& context, size_t open_count);
+// Returns the number of chains for `stream_count` of the client's write streams together.
+size_t ComputeChainShare(ClientContext& context, size_t stream_count);
 
 }  // namespace rackfs
