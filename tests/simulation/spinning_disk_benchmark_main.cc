@@ -4,12 +4,16 @@
 // With `store`, they go to 15 servers with spinning disks at the full speed. With `wide-put` or
 // `wide-stream`, each writes a file to 40 such servers, and then reads it. With `wide-parts`, one
 // client writes STREAM_COUNT parts of the file at a time, like the gateway in a multipart upload.
+// The prefix `derated-` instead of `wide-` gives these servers the link rate and sync latency that
+// were measured on emulated hardware. With `dense-`, there are eight servers with twelve disks and
+// 10 Gbit/s, whose disks are as slow as during a repair.
 //
 //   spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | MODE] [FILE_MIB]
 
 #include <set>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "common/check.h"
 #include "common/status.h"
@@ -23,6 +27,12 @@ namespace {
 
 constexpr uint64_t kDiskBytesPerSecond = 150'000'000;
 constexpr Duration kSeekTime = 8ms;
+constexpr Duration kDeratedSyncLatency = 20ms;
+constexpr uint64_t kDeratedLinkBytesPerSecond = 100'000'000;
+constexpr uint64_t kDenseLinkBytesPerSecond = 1'250'000'000;
+// What a repair leaves of a disk is between these rates.
+constexpr uint64_t kMinDenseDiskBytesPerSecond = 68'000'000;
+constexpr uint64_t kMaxDenseDiskBytesPerSecond = 97'000'000;
 constexpr uint64_t kPartBytes = 64 * kMiB;
 
 Task<absl::Status> WriteZeros(ClientCore& client, std::string path, uint64_t file_bytes) {
@@ -113,9 +123,10 @@ void MeasureStreams(SimulatedCluster& cluster, const std::vector<PresharedKey>& 
 void SetDiskSpeeds(SimulatedCluster& cluster, Duration seek_time) {
   for (ServerNode& node : cluster.GetNodes()) {
     if (node.is_master) continue;
-    node.disks.front()->GetConditions().bytes_per_second =
-        cluster.GetOptions().bandwidth.disk_bandwidth;
-    node.disks.front()->GetConditions().seek_time = seek_time;
+    for (SimulatedDisk* disk : node.disks) {
+      disk->GetConditions().bytes_per_second = cluster.GetOptions().bandwidth.disk_bandwidth;
+      disk->GetConditions().seek_time = seek_time;
+    }
   }
 }
 
@@ -182,16 +193,48 @@ void RunUploadBenchmark(size_t stream_count, uint64_t seed, bool is_slow, uint64
       100 * max_written_bytes / link_bytes, written_bytes / needed_bytes, failure_count);
 }
 
-void RunWideBenchmark(size_t stream_count, uint64_t seed, const std::string& mode,
-                      uint64_t file_bytes) {
-  const bool is_put = mode == "wide-put";
-  const size_t part_stream_count = mode == "wide-parts" ? std::exchange(stream_count, 1) : 0;
-  const SimulatedSourceFile file{Buffer::AllocateZeroed(is_put ? file_bytes : 0)};
-  SimulatedCluster cluster(seed, {.rack_count = 10,
+SimulatedClusterOptions MakeWideOptions(const std::string& hardware) {
+  SimulatedClusterOptions options{.rack_count = 10,
                                   .chunkservers_per_rack = 4,
                                   .use_encryption = false,
-                                  .master = MasterSettings()});
+                                  .master = MasterSettings()};
+  if (hardware != "wide") options.extra_chunkserver_sync_latency = kDeratedSyncLatency;
+  if (hardware == "dense") {
+    options.rack_count = 4;
+    options.chunkservers_per_rack = 2;
+    options.disks_per_chunkserver = 12;
+    options.bandwidth.host_bandwidth = kDenseLinkBytesPerSecond;
+    options.bandwidth.rack_bandwidth = 10 * kDenseLinkBytesPerSecond;
+    options.bandwidth.disk_bandwidth = kMaxDenseDiskBytesPerSecond;
+  }
+  return options;
+}
+
+// Lowers the actual rates below the configured ones.
+void DerateServers(SimulatedCluster& cluster, const std::string& hardware) {
+  SeededRandom& random = cluster.GetWorld().GetEvents().GetRandom();
+  for (ServerNode& node : cluster.GetNodes()) {
+    if (node.is_master) continue;
+    if (hardware == "derated") {
+      node.host->GetInterface().ingress.bytes_per_second = kDeratedLinkBytesPerSecond;
+      node.host->GetInterface().egress.bytes_per_second = kDeratedLinkBytesPerSecond;
+    } else if (hardware == "dense") {
+      for (SimulatedDisk* disk : node.disks) {
+        disk->GetConditions().bytes_per_second -=
+            random.GetBits() % (kMaxDenseDiskBytesPerSecond - kMinDenseDiskBytesPerSecond);
+      }
+    }
+  }
+}
+
+void RunWideBenchmark(size_t stream_count, uint64_t seed, const std::string& hardware,
+                      const std::string& interface, uint64_t file_bytes) {
+  const bool is_put = interface == "put";
+  const size_t part_stream_count = interface == "parts" ? std::exchange(stream_count, 1) : 0;
+  const SimulatedSourceFile file{Buffer::AllocateZeroed(is_put ? file_bytes : 0)};
+  SimulatedCluster cluster(seed, MakeWideOptions(hardware));
   SetDiskSpeeds(cluster, kSeekTime);
+  DerateServers(cluster, hardware);
   SimulatedWorld& world = cluster.GetWorld();
   const ScopedSimulationLog log(world.GetEvents(), spdlog::level::critical);
   world.RunFor(5s);
@@ -200,6 +243,11 @@ void RunWideBenchmark(size_t stream_count, uint64_t seed, const std::string& mod
     Streams streams;
     for (size_t index = 0; index < stream_count; ++index) {
       const ClientNode client = cluster.StartClient(absl::StrCat(phase, index));
+      if (hardware == "dense") {
+        NetworkInterface& link = world.GetHost(absl::StrCat(phase, index)).GetInterface();
+        link.ingress.bytes_per_second = link.egress.bytes_per_second =
+            10 * kDenseLinkBytesPerSecond;
+      }
       const std::string path = absl::StrCat("/", index);
       streams.emplace_back(client,
                            StartTask(client.process->GetRuntime(),
@@ -230,7 +278,10 @@ int main(int argument_count, char** arguments) {
   uint64_t file_mib = 64;
   const std::string mode = argument_count > 3 ? arguments[3] : "1";
   const bool is_upload = mode == "uploads" || mode == "store";
-  const bool is_wide = mode == "wide-put" || mode == "wide-stream" || mode == "wide-parts";
+  const std::pair<std::string, std::string> words = absl::StrSplit(mode, absl::MaxSplits('-', 1));
+  const auto& [hardware, interface] = words;
+  const bool is_wide = (hardware == "wide" || hardware == "derated" || hardware == "dense") &&
+                       (interface == "put" || interface == "stream" || interface == "parts");
   if (argument_count < 3 || argument_count > 5 || !absl::SimpleAtoi(arguments[1], &stream_count) ||
       !absl::SimpleAtoi(arguments[2], &seed) ||
       (!is_upload && !is_wide && !absl::SimpleAtoi(mode, &team_count)) || team_count == 0 ||
@@ -238,13 +289,13 @@ int main(int argument_count, char** arguments) {
     absl::FPrintF(
         stderr,
         "usage: spinning_disk_benchmark STREAM_COUNT SEED [TEAM_COUNT | uploads | store | "
-        "wide-put | wide-stream | wide-parts] [FILE_MIB]\n");
+        "{wide,derated,dense}-{put,stream,parts}] [FILE_MIB]\n");
     return 1;
   }
   if (is_upload) {
     rackfs::RunUploadBenchmark(stream_count, seed, mode == "uploads", file_mib * rackfs::kMiB);
   } else if (is_wide) {
-    rackfs::RunWideBenchmark(stream_count, seed, mode, file_mib * rackfs::kMiB);
+    rackfs::RunWideBenchmark(stream_count, seed, hardware, interface, file_mib * rackfs::kMiB);
   } else {
     rackfs::RunBenchmark(stream_count, seed, team_count, file_mib * rackfs::kMiB);
   }
