@@ -101,6 +101,21 @@ TEST_F(ColdDecodingTest, OverloadOfTheOnlyReplicaCausesNoDecoding) {
   EXPECT_EQ(GetDecodedBytes(), initial_decoded_bytes);
 }
 
+TEST_F(ColdDecodingTest, DecoderWithLittleMemoryAdmitsTheReadOfItsOwnMember) {
+  options_.disks_per_chunkserver = 2;
+  options_.chunkserver.memory_limit_bytes = 16 * kMiB;
+  StartColdCluster(12);
+  SetRepairRate(0);
+  // Each of the 13 other members is then needed.
+  const Stripe stripe = *FindColdStripe(ListChunkIds().front());
+  for (size_t index = 0; index < 5; ++index) CutPower(ListHolders(stripe.chunk_ids[index]));
+  GetWorld().RunFor(5s);
+
+  ASSERT_OK_AND_ASSIGN(const Buffer data,
+                       client_.RunTask(client_.core->ReadFile("/data/file", {0, kMiB})));
+  EXPECT_TRUE(data.GetView() == content_.GetView().substr(0, kMiB));
+}
+
 TEST_F(ColdDecodingTest, ReadsSucceedAtOnceWhileTwoRacksAreDown) {
   StartColdCluster(48);
   SetRepairRate(0);
