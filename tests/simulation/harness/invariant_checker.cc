@@ -193,15 +193,21 @@ absl::Status InvariantChecker::CheckDigests() {
 
 void InvariantChecker::RecordSilences() {
   SimulatedWorld& world = cluster_.GetWorld();
-  for (const ServerNode& node : cluster_.GetNodes()) {
-    const size_t unreachable_count =
-        std::ranges::count_if(cluster_.GetNodes(), [&](const ServerNode& other) {
-          return other.is_master && other.IsRunning() &&
-                 !world.GetNetwork().IsReachable(node.host->GetInterface(),
-                                                 other.host->GetInterface());
-        });
+  const auto& nodes = cluster_.GetNodes();
+  for (const ServerNode& node : nodes) {
+    size_t& known_count =
+        known_node_counts_.try_emplace(node.GetName(), nodes.size()).first->second;
+    size_t unreachable_count = 0;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const ServerNode& other = nodes[index];
+      unreachable_count +=
+          other.is_master && other.IsRunning() &&
+          (index >= known_count ||
+           !world.GetNetwork().IsReachable(node.host->GetInterface(), other.host->GetInterface()));
+    }
     const bool is_silent = !node.IsRunning() || node.process->IsPaused() ||
                            unreachable_count > cluster_.GetOptions().master_count / 2;
+    if (!is_silent) known_count = nodes.size();
     // A server sends no heartbeats until its startup has completed.
     TimePoint& time = last_silence_times_[node.GetName()];
     time = is_silent ? world.GetTime() : std::max(time, std::min(node.ready_time, world.GetTime()));

@@ -68,6 +68,9 @@ class InvariantChecker {
   std::set<std::string> dead_servers_;
   // By server, the latest time at which its heartbeats could not reach a majority of the masters.
   std::map<std::string, TimePoint> last_silence_times_;
+  // By server, the number of nodes that existed when it last reached the masters. It cannot know
+  // the address of a later successor.
+  std::map<std::string, size_t> known_node_counts_;
   TimePoint last_death_check_time_;
   LogIndex death_check_index_ = 0;
   std::map<ChunkId, uint64_t> audited_lengths_;
