@@ -467,3 +467,41 @@ These verdicts add to those above.
 | `ClientTrafficLimiterTest`: activation needs 50 lost segments instead of 10 | Obsolete: streams take turns only after heavy loss | Yes, and new tests cover light loss |
 | `LoadProbeTest` (`8d735bd`), `ReceiveWindowSharerTest` (`f467481`), `CreditWindowTest` (`f1cc0c1`) | Obsolete: each formula or constant changed | Yes: the first keeps its cost of 34 ms, and the others expect exact values |
 | `FairQueueTest`, `FetchWorkersTest`, `BackupTest`, `ExpectedWaitIsTheQueuedDiskTime`, `PrefersLightlyLoadedDisks`, `DirectoryHistoryTest` | Only a signature or name changed | Yes |
+
+## Eleventh review: deletions, the cold class and read-only snapshots
+
+Model-reviewed before 0.4.0, by a model that wrote none of the reviewed code. It found no loss and no wrong byte. Each row ran once on real processes, with the disks in memory.
+
+| Attempt | Result |
+|---|---|
+| 30 servers of three disks with RS(12,6), and 60 racks with RS(20,8), both with 4 MiB chunks: failovers during the conversion, a rack's drain and a regrouping, beside a reader | All 921 reads were right, and the longest took 1.6 s |
+| The same clusters then lose m servers with failovers during the rebuild, and m more | Every file was intact |
+| 64 MiB chunks, two dead servers, a paused one and two members with damage in the same blocks | `cat`, `get`, `checksum`, `concat`, `truncate`, `sync`, the mount and S3 gave the right bytes |
+| Eight rounds of damage to five or six members, with restarts, and twice a drain of a damaged member | All were read and repaired |
+| 40 readers of five absent members, with the least `chunkserver.memory_limit` | All succeeded, within 11.4 s |
+| A disk is moved to a server that has another member of its stripe | Reported as crowded, and moved |
+| `cat` and a mount keep a file open across its reduction and three drains, with a deletion delay of 0.1 s | Both continued within 1.5 s |
+| Seven members are down across a failover; then they return, or their files are purged | The other members got three copies. Afterwards the cluster became healthy, and after the purge the dead servers could be removed |
+| Removing or moving the ancestors of a read-only snapshot inside an expired one, also after a restore | Refused |
+| All parity files of a cold stripe are deleted | **`fsck --deep` reported no data without parity.** [Its summary now names the gap](bugs/fsck-unread-parity.md) |
+
+Two rules were only read. The deletion of trimmed replicas after 3 s on nearly full disks shortens only the delay: the verification, the holds, the length limit after a restore and the checks of a cold stripe still apply.
+The removal of an undecodable standard stripe considers only referenced members, so it gives up a lost member that only a backup needs, although the return of dead servers could have decoded it. That takes the loss of three members.
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| `ReadersDoNotWaitForTheTimeoutOfASlowCacheServer` was deleted with hedging | **Strictness was lost:** readers wait for 5.5 s, and its limit was 3.5 s. It is now an expected failure |
+| `RestoreTest::AcceptRestore()` always discarded a later backup | **Strictness was lost.** Only the calls for an older state now do. That showed that the refusal follows the wall clock, which is a known issue |
+| The simulator's `ReportChecker` for cold chunks | Weaker than for standard ones: it requires "degraded" for an absent member, but never "unavailable". A stricter branch was reached in none of 60 seeds, and was not kept. `test_reports_tell_a_degraded_stripe_from_a_lost_one` covers that state |
+| `StreamAddsNoChainWhileServersAreCongested` | Stricter: it asserts that the congestion outlasts the write |
+| `RefusedFramesAreResentToTheSameChunk` flushes its first burst | The same assertions, of which one shows that frames were refused |
+| `LongRoundTripLimitsAPathUnlessOneHasBeenFaster` | Exact values of the new formula, and one more |
+| The testbed's meter counts only class AF11 | It now relies on the product's marking. Every rack loss checks that the count covers the lost bytes, and the idle cluster that it covers 90% of all traffic. Under load, unmarked traffic beyond the lost bytes would be missed |
+| The testbed's cache size of 0 | Reverted by the same commit |
+| `repair_benchmark` disables parity | Its bound needs equal chunks, so that is justified. It thus measures no repair beside encoding |
+| `SourceVerificationTest` delays each read by a simulated second | The same assertions. The delay restores the order that read-ahead had removed |
+| `test_read_only_snapshots_stay_within_the_quota` allows 3 MiB instead of 2 | The documented bound. It also asserts the refusal, and the old code stored 5 MiB |
+| `StreamThatWidensAgainReturnsToItsChunks` allows 10 chunks instead of 9 | Still one for each permitted chain |
+| The simulator counts a successor as unreachable for a server that was silent when it was created | The checker was wrong. A server that stays silent while most masters are replaced is exempt from then on |
