@@ -64,6 +64,7 @@ def create_record():
     add_event("report", "degraded_report", running_racks=list("12456789"),
               safety={"is_all_data_readable": True, "tolerated_rack_failures": 1})
     add_event("offline read", "offline_read", path="/object", tokens=["o1"], decoded_count=1)
+    add_event("rule", "storage_rule", path="/archive/cold")
     add_event("encoded", "encoded_directory", rule="standard", usage={"cold_bytes": 0},
               bytes_without_parity=0)
     add_event("zone outage", "fault", kind="zone_outage", nodes=["server3"], end=200)
@@ -200,6 +201,8 @@ ALTERATIONS = [
     ("offline_read", "offline read", {"tokens": []}),
     ("offline_read", "offline read", {"corrupt_offset": 100}),
     ("storage_classes", "disks", create_disks(cold_path="/archive/standard/b")),
+    ("storage_classes", "disks", create_disks(cold_path="/team/records/0")),
+    ("storage_classes", "rule", {"type": "other"}),
     ("storage_classes", "encoded", {"usage": {"cold_bytes": 1}}),
     ("storage_classes", "encoded", {"bytes_without_parity": 1}),
     ("zone_outage", "zone read", {"outcome": "refused"}),

@@ -6,6 +6,7 @@ import itertools
 import posixpath
 import signal
 
+from .archive import COLD_DIRECTORIES, CONVERTED_DIRECTORIES
 from .history import INDEFINITE_OUTCOMES, group_events, select_events
 from .interfaces import CLIENT_TIMEOUT_SECONDS
 from .linearizability import find_unexplained_operation
@@ -19,6 +20,8 @@ LATENCY_LIMIT_SECONDS = 4 * CLIENT_TIMEOUT_SECONDS
 RETURN_LIMIT_SECONDS = 15
 RETRYABLE_EXIT_STATUS = 75
 STANDARD_PARITY_COUNT = 2
+# A file in the trash can share its chunk with a cold file, and is restored shortly before the end.
+POSSIBLY_COLD_DIRECTORIES = {*COLD_DIRECTORIES, *CONVERTED_DIRECTORIES, "trash"}
 READS = ("read", "reread")
 APPENDS = ("append", "append_record")
 LOGS = ("records", "stream")
@@ -288,9 +291,10 @@ def check_offline_read(events):
 
 
 def check_storage_classes(events):
+    directories = POSSIBLY_COLD_DIRECTORIES if select_events(events, "storage_rule") else ()
     for audit in select_events(events, "disk_audit"):
         for extent in audit["extents"]:
-            if "/archive/standard/" in extent["path"]:
+            if not any(f"/{name}/" in extent["path"] for name in directories):
                 yield require(not extent["has_one_copy"], "standard file has one copy:", extent)
     for directory in select_events(events, "encoded_directory"):
         yield require(directory["bytes_without_parity"] == 0 and (
