@@ -27,6 +27,23 @@ class StripeSpreadTest : public ParityTest {
     ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
   }
 
+  void EncodeInFiveRacks() {
+    StartCluster(0);
+    for (size_t rack = 5; rack < options_.rack_count; ++rack)
+      ASSERT_OK(Drain(SimulatedCluster::GetRackName(rack)));
+    GetWorld().RunFor(5s);
+    content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(24 * kMiB));
+    ASSERT_OK(Purge("/data/file"));
+    ASSERT_OK(WriteFile("/data/file"));
+    ASSERT_TRUE(WaitForParity());
+  }
+
+  void AddRemainingRacks() {
+    for (size_t rack = 5; rack < options_.rack_count; ++rack) {
+      CancelDrain(SimulatedCluster::GetRackName(rack));
+    }
+  }
+
   // Counts the replicas whose live server has another member of their stripe.
   size_t CountOverlaps() {
     std::set<const Stripe*> stripes;
@@ -79,20 +96,24 @@ TEST_F(StripeSpreadTest, DrainNeverPutsTwoMembersOnOneServer) {
 }
 
 TEST_F(StripeSpreadTest, StripesOfASmallerClusterAreSpreadAfterItsGrowth) {
-  StartCluster(0);
-  for (size_t rack = 5; rack < options_.rack_count; ++rack)
-    ASSERT_OK(Drain(SimulatedCluster::GetRackName(rack)));
-  GetWorld().RunFor(5s);
-  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(24 * kMiB));
-  ASSERT_OK(Purge("/data/file"));
-  ASSERT_OK(WriteFile("/data/file"));
-  ASSERT_TRUE(WaitForParity());
+  ASSERT_NO_FATAL_FAILURE(EncodeInFiveRacks());
   EXPECT_GT(CountOverlaps(), 0);
   EXPECT_TRUE(WaitForTolerance(3));
 
-  for (size_t rack = 5; rack < options_.rack_count; ++rack) {
-    CancelDrain(SimulatedCluster::GetRackName(rack));
-  }
+  AddRemainingRacks();
+
+  EXPECT_TRUE(WaitForTolerance(8));
+  EXPECT_EQ(CountOverlaps(), 0);
+  ExpectContent();
+}
+
+TEST_F(StripeSpreadTest, StripesAreSpreadWhileTheyListDeadReplicas) {
+  ASSERT_NO_FATAL_FAILURE(EncodeInFiveRacks());
+  CutPower({ListHolders(ListChunkIds().front()).front()});
+  ASSERT_TRUE(WaitForRepair(1));
+  ASSERT_GT(CountOverlaps(), 0);
+
+  AddRemainingRacks();
 
   EXPECT_TRUE(WaitForTolerance(8));
   EXPECT_EQ(CountOverlaps(), 0);

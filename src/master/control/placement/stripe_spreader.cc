@@ -30,9 +30,8 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
       continue;
     }
     // Two moves in one stripe could choose the same destination, or both resolve one conflict.
-    if (!std::ranges::all_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
-          return tracker_.IsChunkOrdinary(chunk_id);
-        })) {
+    if (!std::ranges::all_of(stripe->chunk_ids,
+                             [&](ChunkId chunk_id) { return tracker_.IsChunkMovable(chunk_id); })) {
       continue;
     }
     const auto request_move = [&](StripeSpread target, bool allows_two_moves = false) {
@@ -56,8 +55,10 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
 bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target,
                                  bool allows_two_moves) {
   DiskList disks;
-  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id))
-    disks.push_back(DiskIndex{replica.disk_index});
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+    const DiskIndex disk{replica.disk_index};
+    if (context_.GetCatalog().GetDisk(disk).IsMember()) disks.push_back(disk);
+  }
   const std::optional<ReplicaMove> move =
       FindMove(spreads_.GetOccupancy(stripe, chunk_id), disks, target, allows_two_moves);
   if (move) tracker_.RequestMove(chunk_id, *move);

@@ -144,9 +144,9 @@ class Assessor {
       return PlanCopy(RepairPriority::kDrain, kept_disks);
     }
     if (policy_.HasSurplus(replicas_.size())) {
-      // The spread of a cold stripe cannot wait until a dead replica of a rebuilt member expires.
+      // The spread of a stripe cannot wait until the dead replica of a repaired member expires.
       std::optional<RepairRequest> trim = PlanTrim();
-      if (trim || policy_.GetCopyCount() > 1 || kept_disks.size() > 1) return trim;
+      if (trim || policy_.HasSurplus(kept_disks.size())) return trim;
     }
     return move_ ? PlanMove(kept_disks) : std::nullopt;
   }

@@ -161,9 +161,23 @@ std::optional<RepairPriority> RedundancyTracker::FindPriority(ChunkId chunk_id) 
 }
 
 bool RedundancyTracker::IsChunkOrdinary(ChunkId chunk_id) const {
-  const ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
-  return !moves_.contains(chunk_id) && !busy_chunk_ids_.contains(chunk_id) &&
-         IsFullyReplicated(copies, scanner_.GetAssessedDisks());
+  return !HasPendingWork(chunk_id) &&
+         IsFullyReplicated(GetChunkCopies(context_.GetChunks(), chunk_id),
+                           scanner_.GetAssessedDisks());
+}
+
+bool RedundancyTracker::IsChunkMovable(ChunkId chunk_id) const {
+  const std::span<const DiskView> disks = scanner_.GetAssessedDisks();
+  ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
+  const auto dead_replicas = std::ranges::remove_if(copies.replicas, [&](Replica replica) {
+    return disks[replica.disk_index].condition >= DiskCondition::kDead;
+  });
+  copies.replicas.erase(dead_replicas.begin(), dead_replicas.end());
+  return !HasPendingWork(chunk_id) && IsFullyReplicated(copies, disks);
+}
+
+bool RedundancyTracker::HasPendingWork(ChunkId chunk_id) const {
+  return moves_.contains(chunk_id) || busy_chunk_ids_.contains(chunk_id);
 }
 
 void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {

@@ -67,6 +67,8 @@ class RedundancyTracker {
 
   // True if `chunk_id` has the required good replicas in service and no others.
   bool IsChunkOrdinary(ChunkId chunk_id) const;
+  // The same, but ignores the replicas on dead disks.
+  bool IsChunkMovable(ChunkId chunk_id) const;
 
   // The chunks whose latest assessment is kLost, including those that no file uses.
   const absl::btree_set<ChunkId>& GetLostChunkIds() const { return lost_chunk_ids_; }
@@ -89,6 +91,7 @@ class RedundancyTracker {
   void RefreshChunk(ChunkId chunk_id);
   // Updates the lost chunks and stripe outages, and returns the value under which the chunk counts.
   Redundancy RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record, Redundancy redundancy);
+  bool HasPendingWork(ChunkId chunk_id) const;
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
   // Returns zero without a cold stripe. As for three copies, a suspect disk makes nothing urgent.
