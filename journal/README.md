@@ -23,6 +23,7 @@ current product.
 - [Whole-cluster simulation: what it checks, and whether it can fail](simulation.md)
 - [Reproducible fuzzing in CTest](reproducible-fuzzing.md)
 - [The duration of CI and of builds](ci-duration.md)
+- [The reproductions of earlier bugs, and the package, on 0.4.0](regression-scripts.md)
 - [Reviews](reviews.md)
 - [Where the manual narrows a promise](promises-and-manual.md)
 
