@@ -68,5 +68,7 @@ The team with the long scan still stored 60 MiB. Only the last option was built.
 | Charge what the team purges or overwrites until the next scan | Needs a hook at each release of an extent, and also refuses writes after the purge of a file that no snapshot contains |
 | **Delay a snapshot while the unscanned ones would exceed the quota** | Chosen. Only a new snapshot can keep new bytes, so no write is refused. It costs one flag for each snapshot |
 
-A scan leaves uncharged only what the live files and the trash share, at most twice the quota, and unscanned snapshots add the quota once more. This assumes that the scan sees one state. By reading,
-a team can instead copy one snapshot after another to a path that the scan has yet to visit, and purge each copy afterwards. Each scan then admits another quota. That was not tried.
+A scan leaves uncharged only what the live files and the trash share, at most twice the quota, and unscanned snapshots add the quota once more.
+
+The first version of that bound had [two gaps](bugs/snapshots-hide-from-their-charge.md). A scan now credits at most twice the quota to live files, and a removed snapshot leaves its charge to the others.
+Ignoring the files that changed during the scan would instead charge a growing log twice for as long as it grows.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/metadata_limits.h"
+
 namespace rackfs::metadata {
 
 SnapshotChargeScan::SnapshotChargeScan(const Tables& tables, TeamId team_id)
@@ -11,8 +13,14 @@ SnapshotChargeScan::SnapshotChargeScan(const Tables& tables, TeamId team_id)
       team_id == kAdministratorTeamId ? kRootSlot
                                       : tables.inodes.GetEntries().FindChild(kRootSlot, team.name);
   if (root) pending_inodes_.push_back({.file_id = tables.inodes.GetFileId(*root)});
+  int64_t live_bytes = (team.GetActiveUsage() + team.trashed_usage).byte_count;
   for (const auto& [file_id, tree] : team.read_only_trees) {
     pending_snapshots_.emplace_back(tree.end_time_unix_ms, file_id);
+    live_bytes -= tree.size;
+  }
+  if (team.max_bytes != 0) {
+    remaining_live_bytes_ = std::max<uint64_t>(
+        std::max<int64_t>(live_bytes, 0), 2 * std::min<uint64_t>(team.max_bytes, kMaxTeamBytes));
   }
   std::ranges::sort(pending_snapshots_);
 }
@@ -34,17 +42,15 @@ bool SnapshotChargeScan::Advance(const Tables& tables, int64_t budget) {
 }
 
 proto::SetSnapshotCharges SnapshotChargeScan::GetChangedCharges(const Tables& tables) const {
-  proto::SetSnapshotCharges changes;
-  changes.set_team_id(team_id_);
   const auto& trees = tables.teams[team_id_].read_only_trees;
-  for (const proto::SetSnapshotCharges::Charge& charge : charges_.charges()) {
+  const bool has_change = std::ranges::any_of(charges_.charges(), [&](const auto& charge) {
     const auto tree = trees.find(charge.file_id());
-    if (tree == trees.end()) continue;
-    if (tree->second.is_unscanned ||
-        std::cmp_not_equal(tree->second.charged_bytes, charge.bytes())) {
-      *changes.add_charges() = charge;
-    }
-  }
+    return tree == trees.end() || tree->second.is_unscanned ||
+           std::cmp_not_equal(tree->second.charged_bytes, charge.bytes());
+  });
+  // The unchanged charges matter if their snapshots are removed before the command is applied.
+  proto::SetSnapshotCharges changes = has_change ? charges_ : proto::SetSnapshotCharges();
+  changes.set_team_id(team_id_);
   return changes;
 }
 
@@ -96,7 +102,12 @@ void SnapshotChargeScan::ScanFile(const Tables& tables, InodeSlot slot, PendingI
       pending_inodes_.push_back({.file_id = position.file_id, .offset = offset});
       return false;
     }
-    if (!extent.IsHole()) new_bytes += AddRange(extent);
+    if (extent.IsHole()) return true;
+    if (!charges_.charges().empty()) {
+      new_bytes += AddRange(extent);
+    } else if (extent.GetLength() <= remaining_live_bytes_) {
+      remaining_live_bytes_ -= AddRange(extent);
+    }
     return true;
   };
   tables.extents.VisitExtents(tables.inodes[slot].GetFile().extents, position.offset, UINT64_MAX,

@@ -23,7 +23,8 @@ class SnapshotChargeScan {
   // Examines about `budget` inodes and extents. Returns true if the scan has ended.
   bool Advance(const Tables& tables, int64_t budget);
 
-  // Returns the charges that differ from those of `tables`, and those of unscanned snapshots.
+  // Returns all charges if one differs from `tables` or is that of an unscanned snapshot, and
+  // otherwise none.
   proto::SetSnapshotCharges GetChangedCharges(const Tables& tables) const;
 
  private:
@@ -42,6 +43,9 @@ class SnapshotChargeScan {
   uint64_t AddRange(const Extent& extent);
 
   TeamId team_id_;
+  // How many more bytes the live files and the trash may add to `seen_ranges_`. Without a limit,
+  // temporary copies of one snapshot after another would hide them all.
+  uint64_t remaining_live_bytes_ = UINT64_MAX;
   std::vector<PendingInode> pending_inodes_;
   std::optional<TrashKey> next_trash_key_;
   // End times and ids, in ascending order.

@@ -36,19 +36,24 @@ class SnapshotChargeTest : public StateFixture, public testing::WithParamInterfa
 
   uint64_t GetUsedBytes() { return Query("list_teams {team: 'video'}")->teams(0).used_bytes(); }
 
-  void FinishScan(SnapshotChargeScan& scan) {
+  SnapshotChargeScan StartScan() {
+    const Tables& tables = GetState().GetTables();
+    return {tables, *tables.teams.FindTeam("video")};
+  }
+
+  // Returns the text of the resulting command.
+  std::string FinishScan(SnapshotChargeScan& scan) {
     const Tables& tables = GetState().GetTables();
     while (!scan.Advance(tables, GetParam())) {
     }
-    ApplyText(
-        StrFormat("set_snapshot_charges {%s}", scan.GetChangedCharges(tables).ShortDebugString()));
+    return StrFormat("set_snapshot_charges {%s}",
+                     scan.GetChangedCharges(tables).ShortDebugString());
   }
 
   // Also reloads the state.
   uint64_t ScanUsedBytes() {
-    const Tables& tables = GetState().GetTables();
-    SnapshotChargeScan scan(tables, *tables.teams.FindTeam("video"));
-    FinishScan(scan);
+    SnapshotChargeScan scan = StartScan();
+    ApplyText(FinishScan(scan));
     EXPECT_OK(LoadRecords(GetRecords(), GetState()));
     return GetUsedBytes();
   }
@@ -135,10 +140,9 @@ TEST_P(SnapshotChargeTest, UnscannedSnapshotsAreLimitedToTheQuota) {
 }
 
 TEST_P(SnapshotChargeTest, ScanDoesNotCoverASnapshotThatIsCreatedAfterItsStart) {
-  const Tables& tables = GetState().GetTables();
-  SnapshotChargeScan scan(tables, *tables.teams.FindTeam("video"));
+  SnapshotChargeScan scan = StartScan();
   ASSERT_OK(CreateSnapshot("/video/first"));
-  FinishScan(scan);
+  ApplyText(FinishScan(scan));
   EXPECT_THAT(CreateSnapshot("/video/second"), HasReason(ErrorReason::kOverloaded));
 }
 
@@ -147,6 +151,75 @@ TEST_P(SnapshotChargeTest, TeamWithoutAQuotaDoesNotWaitForAScan) {
   ASSERT_OK(Mutate("set_quota {team: 'video' max_bytes: 0}"));
   ASSERT_OK(CreateSnapshot("/video/first"));
   EXPECT_OK(CreateSnapshot("/video/second"));
+}
+
+TEST_P(SnapshotChargeTest, RemovalOfTheChargedSnapshotChargesThoseThatShareItsBytes) {
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  Purge("/video/live");
+  EXPECT_EQ(ScanUsedBytes(), 820);
+  ASSERT_OK(CreateSnapshot("/video/second", 1000, "/video/first"));
+  AdvanceTime(1000);
+
+  Purge("/video/first");
+
+  EXPECT_EQ(GetUsedBytes(), 820);
+  EXPECT_EQ(ScanUsedBytes(), 820);
+}
+
+TEST_P(SnapshotChargeTest, RemovalDuringAScanChargesTheSnapshotsThatShareItsBytes) {
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  Purge("/video/live");
+  EXPECT_EQ(ScanUsedBytes(), 820);
+  ASSERT_OK(CreateSnapshot("/video/second", 2000, "/video/first"));
+  AdvanceTime(2000);
+  SnapshotChargeScan scan = StartScan();
+  const std::string command = FinishScan(scan);
+
+  Purge("/video/second");
+  ApplyText(command);
+
+  EXPECT_EQ(GetUsedBytes(), 820);
+}
+
+TEST_P(SnapshotChargeTest, NextScanReleasesTheChargeOfARemovedSnapshot) {
+  ASSERT_OK(CreateSnapshot("/video/first"));
+  ASSERT_OK(Overwrite("/video/live/large", 0, 100));
+  EXPECT_EQ(ScanUsedBytes(), 920);
+  ASSERT_OK(CreateSnapshot("/video/second"));
+  AdvanceTime(1000);
+
+  Purge("/video/first");
+
+  EXPECT_EQ(ScanUsedBytes(), 820);
+}
+
+TEST_P(SnapshotChargeTest, TemporaryCopiesHideAtMostTwiceTheQuota) {
+  Purge("/video/live");
+  SelectClient("admin");
+  ASSERT_OK(Mutate("set_quota {team: 'video' max_bytes: 0}"));
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(PutFile("/video/file", 900));
+    ASSERT_OK(CreateSnapshot(StrFormat("/video/kept%d", index), 1000, "/video/file"));
+    Purge("/video/file");
+    ASSERT_OK(Mutate(StrFormat("create_directory {path: '/video/directory%d'}", index)));
+  }
+  ASSERT_OK(Mutate("set_quota {team: 'video' max_bytes: 1000}"));
+  const Tables& tables = GetState().GetTables();
+  SnapshotChargeScan scan = StartScan();
+  // Lists the team's directory. The scan then visits the last entry first.
+  ASSERT_FALSE(scan.Advance(tables, 11));
+  for (int index = 4; index >= 0; --index) {
+    const std::string copy = StrFormat("/video/directory%d/copy", index);
+    ASSERT_OK(Mutate(
+        StrFormat("create_snapshot {source: '/video/kept%d' destination: '%s'}", index, copy)));
+    // One step each for the directory, its entry, the file and its extent.
+    ASSERT_FALSE(scan.Advance(tables, 4));
+    Purge(copy);
+  }
+
+  ApplyText(FinishScan(scan));
+
+  EXPECT_EQ(GetUsedBytes(), 3 * 900);
 }
 
 INSTANTIATE_TEST_SUITE_P(Budgets, SnapshotChargeTest, testing::Values(1, 7, 1000));

@@ -233,8 +233,7 @@ void TeamTable::SetReadOnlyTree(TeamId team_id, FileId file_id, const ReadOnlyTr
 
 void TeamTable::RemoveReadOnlyTree(TeamId team_id, FileId file_id) {
   if (!teams_[team_id].read_only_trees.contains(file_id)) return;
-  SetReadOnlyTree(team_id, file_id, {});
-  GetMutable(team_id).read_only_trees.erase(file_id);
+  DistributeCharge(team_id, EraseReadOnlyTree(team_id, file_id));
 }
 
 void TeamTable::RemoveReadOnlyTrees(
@@ -243,19 +242,49 @@ void TeamTable::RemoveReadOnlyTrees(
   for (const auto& [file_id, tree] : teams_[team_id].read_only_trees) {
     if (predicate(file_id, tree)) file_ids.push_back(file_id);
   }
-  for (const FileId file_id : file_ids) RemoveReadOnlyTree(team_id, file_id);
+  uint64_t removed_bytes = 0;
+  for (const FileId file_id : file_ids) removed_bytes += EraseReadOnlyTree(team_id, file_id);
+  DistributeCharge(team_id, removed_bytes);
 }
 
 void TeamTable::SetSnapshotCharges(const proto::SetSnapshotCharges& command) {
   if (command.team_id() >= teams_.GetSize()) return;
+  uint64_t removed_bytes = 0;
   for (const proto::SetSnapshotCharges::Charge& charge : command.charges()) {
     const auto& trees = teams_[command.team_id()].read_only_trees;
     const auto entry = trees.find(charge.file_id());
-    if (entry == trees.end()) continue;
+    if (entry == trees.end()) {
+      removed_bytes += charge.bytes();
+      continue;
+    }
     ReadOnlyTree tree = entry->second;
     tree.charged_bytes = static_cast<int64_t>(std::min<uint64_t>(charge.bytes(), tree.size));
     tree.is_unscanned = false;
     SetReadOnlyTree(command.team_id(), charge.file_id(), tree);
+  }
+  DistributeCharge(command.team_id(), removed_bytes);
+}
+
+uint64_t TeamTable::EraseReadOnlyTree(TeamId team_id, FileId file_id) {
+  Team& team = GetMutable(team_id);
+  const ReadOnlyTree tree = team.read_only_trees.extract(file_id).mapped();
+  team.uncharged_bytes -= tree.size - tree.charged_bytes;
+  return tree.charged_bytes;
+}
+
+void TeamTable::DistributeCharge(TeamId team_id, uint64_t byte_count) {
+  if (byte_count == 0) return;
+  Team& team = GetMutable(team_id);
+  // The result of a running scan replaces the charges of the other snapshots.
+  for (const bool is_unscanned : {true, false}) {
+    for (auto& [file_id, tree] : team.read_only_trees) {
+      if (tree.is_unscanned != is_unscanned) continue;
+      const auto added_bytes =
+          static_cast<int64_t>(std::min<uint64_t>(byte_count, tree.size - tree.charged_bytes));
+      tree.charged_bytes += added_bytes;
+      team.uncharged_bytes -= added_bytes;
+      byte_count -= added_bytes;
+    }
   }
 }
 

@@ -139,7 +139,8 @@ class TeamTable {
 
   // Adds or replaces an entry of Team::read_only_trees.
   void SetReadOnlyTree(TeamId team_id, FileId file_id, const ReadOnlyTree& tree);
-  // Ignores an id that has no entry. The tree is then charged in full.
+  // Ignores an id that has no entry. The tree is then charged in full. The other trees may share
+  // its bytes, so they take over its previous charge until the next scan.
   void RemoveReadOnlyTree(TeamId team_id, FileId file_id);
   void RemoveReadOnlyTrees(TeamId team_id,
                            absl::FunctionRef<bool(FileId, const ReadOnlyTree&)> predicate);
@@ -157,6 +158,11 @@ class TeamTable {
   Teams::Capture CaptureTeams() { return teams_.CaptureElements(); }
 
  private:
+  // Returns the charge of the entry, which must exist.
+  uint64_t EraseReadOnlyTree(TeamId team_id, FileId file_id);
+  // Adds up to `byte_count` to the charges of the team's read-only trees.
+  void DistributeCharge(TeamId team_id, uint64_t byte_count);
+
   const ClusterState& cluster_;
   Teams teams_;
   absl::btree_map<std::string, TeamId> ids_by_name_;
