@@ -37,8 +37,7 @@ BOTH_RELEASES = ("build-release", "build-earlier-releases")
 TSAN_UNIT_TESTS = [f"{name}_test" for name in ("client", "common", "http", "linux_runtime", "s3")]
 TSAN_CTEST_FLAGS = f'-R "^({"|".join(TSAN_UNIT_TESTS)})"'
 TSAN_TARGETS = " ".join(["rackfs", "volatile_disk_server", *TSAN_UNIT_TESTS])
-TSAN_PYTEST_PATHS = (
-    "tests/cluster/*/test_{failover,histories,mount,query_batches,round_trip,s3_objects}.py")
+TSAN_PYTEST_PATHS = "tests/cluster/*/test_{failover,histories,mount,round_trip,s3_objects}.py"
 
 # Of the steps that can start, the earlier one in this list does, so the longest come first.
 STEPS = [

@@ -84,7 +84,7 @@ pairs common, 30 of 30 runs found 200 while rebalancing was paused. With rebalan
 
 ## Runs on an otherwise idle guest
 
-One run each of 8b778df1 on 32 EPYC cores, with the commands of [the manual](../docs/scale.md#43200-disks). Unlike the timings above, these are results. *CPU wait* is the time for which the guest waited for its host.
+One run each of 8b778df1 on 32 EPYC cores, with the scenarios of [the manual](../docs/scale.md#43200-disks). Unlike the timings above, these are results. *CPU wait* is the time for which the guest waited for its host.
 
 | Run | CPU wait, s | Figures |
 |---|---|---|
@@ -95,7 +95,7 @@ One run each of 8b778df1 on 32 EPYC cores, with the commands of [the manual](../
 | 100 million files | 14 | A new master took 229 s, with the busiest loop at 99%, a p99 of 25.3 s and a maximum of 62.6 s. `listing` had listed 10.9 million replicas when the limit of 480 s ended the run |
 
 5930b213 peaked at 622,790 operations/s with 900,000 files, before batches of queries used several threads. The states and the CPU waits (2 s there) differ, so a regression is neither shown nor excluded.
-The stall beside the new master has not been profiled.
+[Alternating runs](query-threads.md#batches) later showed one of 12%.
 
 ## After those runs
 

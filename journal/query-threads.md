@@ -7,9 +7,18 @@ Five masters peaked at 623,000 batched operations/s on an idle 32-core machine, 
 | Option | Assessment |
 |---|---|
 | Threads that own connections, under a shared lock | Not built. Liveness, credits and admission would all need locks, and the simulator would not run that code |
-| **The loop divides one batch among four threads, and waits** | The state cannot change meanwhile, so nothing is locked, and the fair turns of teams remain. It does nothing for single queries, and a preempted thread delays the loop |
+| The loop divides one batch among four threads, and waits | The state cannot change meanwhile, so nothing is locked, and the fair turns of teams remain. It does nothing for single queries, and a preempted thread delays the loop |
 
-A batch has at most 128 queries, and a slice at least 32. The gain had not been measured when this was written.
+A batch has at most 128 queries, and a slice at least 32. The gain had not been measured when this was built (d1417c3b), and **the threads were removed** once it was. Both variants of f03f4310 ran
+alternately on one state of 2.1 million files, with five masters on an idle 32-core machine:
+
+| | Peak operations/s | `fsck`, files/s |
+|---|---|---|
+| Four threads | 553,853, 557,318, 539,212 | 720,314, 827,368, 770,009 |
+| The loop alone | 608,325, 642,304, 633,427 | 796,317, 788,865, 716,047 |
+
+On a busy machine with three masters, in three alternating runs, the threads lowered the loops' CPU time from 7.1 to 6.6 µs an operation, and added 2.5 µs in other threads. The loop's wait for them is in neither figure.
+A slice of 0.1 ms probably does not repay the wakeups and the cache misses on another core. The target of 750,000 is missed, with the busiest loop at 98%; threads that own connections remain the option.
 
 ## Single operations
 
@@ -24,4 +33,4 @@ checked 2.1 million files of two chunks at 602,000 files/s in one run. The gener
 unrelated stripes will be slower.
 
 With 3,000 teams that each have one subdirectory, the idle machine gave only 290,000 files/s: the teams' directories were listed ahead, but each subdirectory cost a round trip. The walk now also requests the
-first subdirectory of each page that has arrived early. One run each at load averages of 70 and 150 gave 122,000 before and 210,000 after.
+first subdirectory of each page that has arrived early. The idle machine then gave the figures in the table above.

@@ -19,6 +19,9 @@ are ordered by time and skipped, which changes no choice. With the limit on roun
 (CPU time, one run each on a busy machine, whose noise was up to a factor of two).
 
 With the corrected generator and 5 million files on a machine without idle cores, one run each completed 10,900 commits/s before and 19,600 after, of 30,000 offered. The share of placement in
-the leader's loop fell from about 50% to 15%.
+the leader's loop fell from about 50% to 15%. At 18,000 commits/s there, two runs each gave a p99 of 0.06 and 23 s before, and 0.16 and 9 s after, so a leader that lacks CPU time still builds a backlog.
+
+On an idle machine with 30 million files, one run of f03f4310 served all 30,000 commits/s during a join of 62 s, with a p50 of 45 ms, a p99 of 357 ms and a maximum of 1.8 s. The leader's loop was 99% busy, which
+includes polling. The run with 100 million files was not repeated, and the corrected generator was not run there without the fix.
 
 **Test.** `ActiveCopysetsTest.BurstOfAllocationsShortensTheSearchUntilItEnds`.

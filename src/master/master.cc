@@ -112,8 +112,7 @@ struct Master::Components {
         compactor(runtime, log, controller, expiry_manager, settings.GetSettings()),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
-                       expiry_manager, team_load, settings.GetMemoryLimits(),
-                       options.query_thread_count),
+                       expiry_manager, team_load, settings.GetMemoryLimits()),
         administration_service(runtime, rpc_server, master_client, log, controller, liveness,
                                team_load, settings),
         request_relay(rpc_server, master_client, log) {

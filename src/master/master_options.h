@@ -54,8 +54,6 @@ struct MasterOptions {
   // The resources of the process, from which its connection limits and metadata budget follow.
   uint64_t descriptor_limit = 65536;
   uint64_t memory_bytes = 64 * kGiB;
-  // The threads that help the event loop with large batches of queries. A simulation needs zero.
-  size_t query_thread_count = 0;
   BandwidthSettings bandwidth;
   MasterSettings settings;
   // See PaxosOptions. If it is null, a fetched snapshot is always loaded beside the current state.

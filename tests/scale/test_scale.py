@@ -59,7 +59,7 @@ def test_clients_get_correct_answers_through_every_scenario(create_scenarios):
     assert scenarios.cluster.get_status()["chunks"]["lost"] == 0
 
 
-def test_large_batches_that_several_threads_answer_are_correct(create_scenarios):
+def test_large_batches_get_correct_answers(create_scenarios):
     scenarios = create_scenarios(Shape(masters=3, racks=5, servers_per_rack=2, teams=2,
                                        files_per_team=1000))
     scenarios.run_power_cut()

@@ -26,7 +26,6 @@
 #include "master/master.h"
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/process_limits.h"
-#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 namespace {
@@ -112,9 +111,6 @@ absl::Status RunServer(const NodeConfig& config, const ClusterKeys& keys, const 
   return AddHint(error, lacks_disk ? kFormatHint : "");
 }
 
-// A batch of queries has too few slices for more.
-constexpr size_t kMaxQueryThreadCount = 3;
-
 // Takes the value of `recovered_state`, which the master sets again when it requests a restart.
 MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& settings,
                                  std::optional<paxos::RecoveredState>& recovered_state) {
@@ -131,7 +127,6 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .use_encryption = config.encryption,
           .descriptor_limit = GetDescriptorLimit(),
           .memory_bytes = GetMemoryLimitBytes(),
-          .query_thread_count = std::min<size_t>(GetAvailableCoreCount() / 4, kMaxQueryThreadCount),
           .bandwidth = settings.bandwidth,
           .settings = settings.master,
           .request_restart = request_restart,

@@ -40,9 +40,6 @@ uint64_t EstimateQueryReplyBytes(const proto::QueryRequest& request) {
 // A master answers no further query of a batch once the reply has this size.
 constexpr size_t kMaxBatchReplyBytes = 256 * kKiB;
 
-// A slice of a batch takes about 0.1 ms, which repays the wakeup of a thread.
-constexpr size_t kMinSliceQueryCount = 32;
-
 uint64_t EstimateBatchReplyBytes(const proto::BatchRequest& request) {
   const auto requests = SplitBatch(request.requests());
   return std::min<uint64_t>(requests.ok() ? requests->size() * kKiB : 0, kMaxBatchReplyBytes);
@@ -80,7 +77,7 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
                              const ClusterKeys& keys, CommandLog& log,
                              ClusterController& controller, ChunkLocator& locator,
                              ExpiryManager& expiry_manager, TeamLoadTracker& team_load,
-                             const metadata::MemoryLimits& memory_limits, size_t query_thread_count)
+                             const metadata::MemoryLimits& memory_limits)
     : keys_(keys),
       log_(log),
       controller_(controller),
@@ -96,8 +93,7 @@ ClientService::ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient&
       mutation_queue_(runtime, kQueueLimits, QueueWaitMetric("mutation_fairness")),
       query_queue_(runtime, kQueueLimits, QueueWaitMetric("query_fairness")),
       mutation_gate_(runtime, log.GetState(), memory_limits),
-      query_scheduler_(runtime, kQueryTimePerTurn),
-      query_pool_(query_thread_count) {
+      query_scheduler_(runtime, kQueryTimePerTurn) {
   runtime.Spawn(mutation_gate_.PublishMetrics());
   rpc_server.RegisterHandler(kMutateMethod, std::bind_front(&ClientService::HandleMutation, this));
   rpc_server.RegisterHandler(kQueryMethod, std::bind_front(&ClientService::HandleQuery, this),
@@ -335,38 +331,6 @@ Task<absl::StatusOr<MutationGate::Reservation>> ClientService::AdmitBatch(
 
 proto::BatchResponse ClientService::AnswerQueries(const Principal& principal,
                                                   std::span<const std::string_view> queries) {
-  std::vector<SliceReply> slices(std::max<size_t>(queries.size() / kMinSliceQueryCount, 1));
-  std::atomic<size_t> batch_bytes = 0;
-  query_pool_.RunTasks(slices.size(), [&](size_t index) {
-    const size_t begin = queries.size() * index / slices.size();
-    const size_t end = queries.size() * (index + 1) / slices.size();
-    slices[index] = AnswerSlice(principal, queries.subspan(begin, end - begin),
-                                /*is_first=*/index == 0, batch_bytes);
-  });
-  // The client repeats the queries after the last response.
-  SliceReply& reply = slices.front();
-  for (const SliceReply& slice : std::span(slices).subspan(1)) {
-    if (!reply.is_complete || reply.responses.size() + slice.responses.size() > kMaxBatchReplyBytes)
-      break;
-    reply.responses += slice.responses;
-    reply.read_bytes += slice.read_bytes;
-    reply.is_complete = slice.is_complete;
-  }
-  team_load_.RecordRequests(principal.team_id, queries.size(), 0, reply.read_bytes);
-  proto::BatchResponse batch;
-  batch.set_responses(std::move(reply.responses));
-  return batch;
-}
-
-ClientService::SliceReply ClientService::AnswerSlice(const Principal& principal,
-                                                     std::span<const std::string_view> queries,
-                                                     bool is_first,
-                                                     std::atomic<size_t>& batch_bytes) {
-  SliceReply reply;
-  const auto is_full = [&] {
-    return (is_first ? reply.responses.size() : batch_bytes.load()) >= kMaxBatchReplyBytes;
-  };
-  if (is_full()) return reply;
   using google::protobuf::Arena;
   Arena request_arena;
   // A malformed request becomes an empty one, which is not batchable.
@@ -381,27 +345,27 @@ ClientService::SliceReply ClientService::AnswerSlice(const Principal& principal,
   }
   log_.GetState().PrefetchFiles(files);
 
+  proto::BatchResponse batch;
+  uint64_t read_bytes = 0;
   for (const proto::QueryRequest& request : requests) {
-    if (is_full()) return reply;
+    if (batch.responses().size() >= kMaxBatchReplyBytes) break;
     // Holds the messages of a typical response, which then need no heap allocation.
     alignas(std::max_align_t) std::array<char, 4096> arena_block;
     Arena arena(arena_block.data(), arena_block.size());
     auto& response = *Arena::CreateMessage<proto::QueryResponse>(&arena);
     const absl::Status status =
         IsBatchable(request)
-            ? AnswerQuery(principal, request, response, reply.read_bytes)
+            ? AnswerQuery(principal, request, response, read_bytes)
             : absl::InvalidArgumentError(
                   "the query is malformed, or its operation is not allowed in a batch");
     if (!status.ok()) {
       response.Clear();
       *response.mutable_error() = EncodeError(status);
     }
-    const size_t previous_bytes = reply.responses.size();
-    AppendToBatch(response, reply.responses);
-    batch_bytes += reply.responses.size() - previous_bytes;
+    AppendToBatch(response, *batch.mutable_responses());
   }
-  reply.is_complete = true;
-  return reply;
+  team_load_.RecordRequests(principal.team_id, queries.size(), 0, read_bytes);
+  return batch;
 }
 
 absl::Status ClientService::AnswerQuery(const Principal& principal,

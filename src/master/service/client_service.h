@@ -1,10 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <span>
 #include <string_view>
 
-#include "common/fork_join_pool.h"
 #include "master/command_log.h"
 #include "master/control/cluster_controller.h"
 #include "master/delegation/delegation_service.h"
@@ -33,16 +31,9 @@ class ClientService {
   ClientService(Runtime& runtime, RpcServer& rpc_server, RpcClient& chunkserver_client,
                 const ClusterKeys& keys, CommandLog& log, ClusterController& controller,
                 ChunkLocator& locator, ExpiryManager& expiry_manager, TeamLoadTracker& team_load,
-                const metadata::MemoryLimits& memory_limits, size_t query_thread_count);
+                const metadata::MemoryLimits& memory_limits);
 
  private:
-  // The responses to consecutive queries of a batch.
-  struct SliceReply {
-    std::string responses;
-    uint64_t read_bytes = 0;
-    bool is_complete = false;
-  };
-
   Task<absl::StatusOr<Message<proto::MutationResponse>>> HandleMutation(
       RequestContext context, Message<proto::MutationRequest> request);
   Task<absl::StatusOr<Message<proto::QueryResponse>>> HandleQuery(
@@ -66,10 +57,6 @@ class ClientService {
   // Requires a read index.
   proto::BatchResponse AnswerQueries(const Principal& principal,
                                      std::span<const std::string_view> queries);
-  // Runs on several threads while the event loop waits, so it must change no other state. Adds its
-  // size to `batch_bytes`. Stops once that is too large, but the first slice only for its own size.
-  SliceReply AnswerSlice(const Principal& principal, std::span<const std::string_view> queries,
-                         bool is_first, std::atomic<size_t>& batch_bytes);
   // Requires a read index. Adds the bytes that the caller is about to read to `read_bytes`.
   absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
                            proto::QueryResponse& response, uint64_t& read_bytes);
@@ -95,7 +82,6 @@ class ClientService {
   FairQueue query_queue_;
   MutationGate mutation_gate_;
   TurnScheduler query_scheduler_;
-  ForkJoinPool query_pool_;
 };
 
 }  // namespace rackfs
