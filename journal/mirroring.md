@@ -171,3 +171,7 @@ On real processes with two clusters of 15 servers at 100 Mbit/s, where memory is
 |---|---|---|
 | One file of 700 MiB | 20.1, 18.5, 18.7 | 18.0, 17.2, 17.0 |
 | Four files of 175 MiB | 15.8, 15.9, 15.2 | 15.7, 15.0, 15.2 |
+
+With the new benchmark on an idle machine (f03f4310, four files of 900 MiB, one run), **`sync` has 86.8% of `put`, and misses 90%**: 2.445, 2.437, 2.490, 2.413 and 2.416 s against 2.053, 2.229, 2.072, 2.199 and 2.114.
+The cause of those 0.32 s is not established. On a busy machine, both commands took 0.11 to 0.14 s for four files of 2 MiB, so it is no fixed cost, and no loop of `sync` had over 1.3 CPU s. The likeliest cause is that `sync` has 16 fixed segments,
+each in one chunk. They divided 9 to 7 between the two servers of a rack in each of three runs, and no idle worker takes over the rest of a late one. `put` does that, and its own imbalance varied more.
