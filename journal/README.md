@@ -120,6 +120,7 @@ current product.
 - [put and get](local-transfers.md)
 - [Repeated tree copies, holes and digests](tree-updates.md)
 - [How many disks one transfer uses](wide-transfers.md)
+- [Where the time of a single write goes](single-writes.md)
 - [What a mirror needs from the masters](mirroring.md)
 - [Superseded writers](superseded-writers.md)
 

@@ -163,6 +163,8 @@ I expected any longer distance to help, but distant pieces then take the link an
 Only shorter first extents would remove the remaining 0.85 s. `get` has four streams and the mount's file has stripes, so both are within 6% of the link in this simulation at 5,200 MiB. Their [measured misses](main-job-scenarios.md#single-transfers-of-f39eb8c9) have another cause.
 The mount's follow the time for which the guest waited for its host's CPUs: 509, 818 and 1,005 MB/s at 563, 472 and 199 s. `get` had 950 to 1,063 in those runs, and also fills [new pages of one file](local-transfers.md#one-large-file).
 
+[Single writes](single-writes.md) continues this entry.
+
 ## Open
 
 - A stream 30 ms away needs more than its 880 MiB to ride out a slow connection.
