@@ -118,6 +118,20 @@ TEST_F(ZoneTest, ZoneIsReplacedAfterItsTimeout) {
   EXPECT_EQ(FetchStatus().chunks().surplus(), 0);
 }
 
+TEST_F(ZoneTest, ChunksAreSpreadOverAZoneThatReturnsWithEmptyDisks) {
+  StartCluster(kChunkCount);
+  CutPower(SelectZone(2));
+  GetWorld().RunFor(options_.master.control.zone_timeout);
+  ASSERT_TRUE(WaitForRepair(3));
+
+  for (ServerNode* node : SelectZone(2)) node->disks.front()->Wipe();
+  StartNodes(SelectZone(2));
+  GetWorld().RunFor(1min);
+
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.is_spread_over_zones(); }));
+  EXPECT_EQ(CountMinZones(), 3);
+}
+
 TEST_F(ZoneTest, DrainGivesUpAZoneBeforeItsTimeout) {
   StartCluster(kChunkCount);
   CutPower(SelectZone(2));

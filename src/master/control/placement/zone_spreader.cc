@@ -55,15 +55,21 @@ bool ZoneSpreader::NeedsMove(ChunkId chunk_id) const {
 }
 
 DiskList ZoneSpreader::ListDisks(ChunkId chunk_id) const {
+  const ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id);
+  const bool has_surplus = copies.policy.HasSurplus(copies.replicas.size());
   DiskList disks;
-  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
-    disks.push_back(DiskIndex{replica.disk_index});
+  for (const Replica& replica : copies.replicas) {
+    const DiskIndex disk{replica.disk_index};
+    // A dead replica stays listed after a repair has replaced it.
+    if (!has_surplus || context_.GetCatalog().GetDisk(disk).condition < DiskCondition::kDead) {
+      disks.push_back(disk);
+    }
   }
   return disks;
 }
 
 std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
-  if (!context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkOrdinary(chunk_id))
+  if (!context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkMovable(chunk_id))
     return std::nullopt;
   const DiskCatalog& catalog = context_.GetCatalog();
   DiskList disks = ListDisks(chunk_id);
