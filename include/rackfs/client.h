@@ -97,7 +97,7 @@ class Client {
   Future<absl::StatusOr<FileReader>> OpenReader(FileReference file);
   Future<absl::StatusOr<ReadStream>> OpenReadStream(FileReference file, FileRange range = {});
 
-  // Coordination between clients. These need feature level 2.
+  // Coordination between clients.
 
   // `on_recall` runs on a thread of the client, possibly before the result is ready or after its
   // destruction. It must not block, and must lead to ConfirmVersion() with the latest version.
@@ -191,7 +191,7 @@ class Client {
 
   // Creates the team, its directory /`name` and its first access key.
   Future<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
-  // Removes a team that has no files, trash or uploads. Needs feature level 2.
+  // Removes a team that has no files, trash or uploads.
   Future<absl::Status> RemoveTeam(std::string name);
   // Returns the teams that the caller may administer in name order, or only `team`.
   Future<absl::StatusOr<std::vector<TeamInfo>>> ListTeams(std::string team = {});
@@ -201,7 +201,7 @@ class Client {
   Future<absl::StatusOr<AccessKey>> CreateAccessKey(std::string team);
   // Needs feature level 4.
   Future<absl::StatusOr<AccessKey>> CreateKeyWithOptions(std::string team, KeyOptions options);
-  // The key can read what the team can, and hold shared locks. Needs feature level 2.
+  // The key can read what the team can, and hold shared locks.
   Future<absl::StatusOr<AccessKey>> CreateReadOnlyKey(std::string team);
   Future<absl::Status> RevokeAccessKey(std::string team, uint64_t key_id);
   // Returns the secret of a valid access key, for gateways that check signatures.

@@ -17,7 +17,7 @@ namespace rackfs {
 using Attributes = std::map<std::string, std::string>;
 
 // Returns a path that names `relative_path` below the directory `directory_id`, wherever that is
-// when the operation is applied. Needs feature level 2. Does not select trash entries.
+// when the operation is applied. Does not select trash entries.
 inline std::string MakeRelativePath(uint64_t directory_id, const std::string& relative_path) {
   return "@" + std::to_string(directory_id) + "/" + relative_path;
 }
@@ -41,7 +41,7 @@ struct FileReference {
   std::string path;
   // Takes precedence if nonzero.
   uint64_t file_id = 0;
-  // The next two apply to `file_id` and need feature level 2. Allows changes in the trash.
+  // The next two apply to `file_id`. Allows changes in the trash.
   bool allows_deleted = false;
   // A LockResult::session_id. The operation fails with Aborted if those locks have expired.
   uint64_t lock_session_id = 0;
@@ -129,7 +129,7 @@ struct DirectoryChanges {
 
 struct WriteAtOptions {
   // Fails with ErrorReason::kFileChanged instead of replacing data other than a hole, or leaving a
-  // gap after the end of the file. Needs feature level 2.
+  // gap after the end of the file.
   bool expects_no_data = false;
 };
 
@@ -165,7 +165,7 @@ struct LockResult {
 struct FileInfoOptions {
   // Costs the master time in proportion to the number of extents.
   bool include_verification_time = false;
-  // Fails with PermissionDenied unless the key may change the file. A 0.1.0 master ignores it.
+  // Fails with PermissionDenied unless the key may change the file.
   bool requires_write_access = false;
 };
 
@@ -206,7 +206,7 @@ struct ListOptions {
   std::string prefix;
   // Zero and values above 1000 mean 1000.
   uint32_t limit = 0;
-  // Ignored for "/", and by a master of release 0.2.0 or earlier.
+  // Ignored for "/".
   std::optional<TreeListOptions> tree;
 };
 
@@ -245,7 +245,7 @@ struct RemoveOptions {
   // Bypasses the trash.
   bool purge = false;
   EntryKind expected_kind = EntryKind::kAny;
-  // Fails with ErrorReason::kFileChanged if the entry has an attribute. Needs feature level 2.
+  // Fails with ErrorReason::kFileChanged if the entry has an attribute.
   bool expects_no_attributes = false;
   // The next two are ignored by a leader before release 0.3.0. Fails with ErrorReason::kFileChanged
   // if the entry has another id. Below feature level 3, the parents are purged some seconds later.
@@ -340,7 +340,7 @@ struct StagingOptions {
 };
 
 struct UploadEntry {
-  // At feature level 1, the masters know only the directory of the team.
+  // For an upload that began at feature level 1, only the directory of the team.
   std::string target_path;
   // The staging file.
   FileInfo file;
