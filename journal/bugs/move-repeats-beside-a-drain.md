@@ -9,4 +9,7 @@ The destination then had the chunk already, and copied it onto itself four times
 
 **Rejected.** Ending a move whose destination has a replica. A trim also keeps the source if a repair has meanwhile taken the destination's rack, and then removes the new replica.
 
-**Test.** `DrainTest.MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource`.
+**Test.** `InterruptedMoveTest.MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource`.
+
+**The same after a death.** Once chunks with a dead replica could move, a holder that was declared dead during the copy left nothing to trim, and the destination again copied the chunk onto itself.
+A move whose destination has a good replica now ends if there is no trim. A model's review found that, and `MoveEndsIfItsCopyHasReplacedADeadReplica` tests it.

@@ -33,28 +33,58 @@ TEST_F(DrainTest, ConcurrentDrainsLeaveThreeRacks) {
   EXPECT_OK(WriteFile("/data/second"));
 }
 
-TEST_F(DrainTest, MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource) {
-  options_.rack_count = 4;
-  options_.chunkservers_per_rack = 1;
-  options_.disks_per_chunkserver = 1;
-  options_.bandwidth.host_bandwidth = 1'250'000;
-  StartCluster(1);
-  const ChunkId chunk_id =
-      client_.RunTask(client_.core->LocateFile("/data/file")).value().extents.front().chunk_id;
-  const auto term = cluster_->FindLeader()->master->GetController()->GetTerm().value();
-  const LeaderContext& context = term->GetContext();
-  const ReplicaList replicas = context.GetChunks().GetReplicas(chunk_id);
-  DiskIndex destination = 0;
-  while (context.GetChunks().FindReplica(chunk_id, destination)) ++destination;
-  term->GetTracker().RequestMove(chunk_id, {replicas[0].disk_index, destination});
-  GetWorld().RunFor(1s);
-  ASSERT_TRUE(context.GetState().IsRepairRunning(chunk_id, destination));
+class InterruptedMoveTest : public DrainTest {
+ protected:
+  // Returns during the copy of a move of the only chunk, whose source is not `other_disk_`.
+  void StartMove() {
+    options_.rack_count = 4;
+    options_.chunkservers_per_rack = 1;
+    options_.disks_per_chunkserver = 1;
+    options_.bandwidth.host_bandwidth = 1'250'000;
+    StartCluster(1);
+    chunk_id_ =
+        client_.RunTask(client_.core->LocateFile("/data/file")).value().extents.front().chunk_id;
+    const LeaderContext& context = GetTerm()->GetContext();
+    const ReplicaList replicas = context.GetChunks().GetReplicas(chunk_id_);
+    other_disk_ = replicas[1].disk_index;
+    DiskIndex destination = 0;
+    while (context.GetChunks().FindReplica(chunk_id_, destination)) ++destination;
+    GetTerm()->GetTracker().RequestMove(chunk_id_, {replicas[0].disk_index, destination});
+    GetWorld().RunFor(1s);
+    ASSERT_TRUE(context.GetState().IsRepairRunning(chunk_id_, destination));
+  }
 
-  ASSERT_OK(Drain(context.GetServers().GetServerOfDisk(replicas[1].disk_index).name));
+  std::shared_ptr<LeaderTerm> GetTerm() {
+    return cluster_->FindLeader()->master->GetController()->GetTerm().value();
+  }
+
+  std::string GetOtherServerName() {
+    return GetTerm()->GetContext().GetServers().GetServerOfDisk(other_disk_).name;
+  }
+
+  ChunkId chunk_id_ = 0;
+  DiskIndex other_disk_ = 0;
+};
+
+TEST_F(InterruptedMoveTest, MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource) {
+  ASSERT_NO_FATAL_FAILURE(StartMove());
+
+  ASSERT_OK(Drain(GetOtherServerName()));
   GetWorld().RunFor(1min);
 
-  EXPECT_FALSE(context.GetChunks().FindReplica(chunk_id, replicas[1].disk_index));
-  EXPECT_TRUE(term->GetTracker().GetMoves().empty());
+  EXPECT_FALSE(GetTerm()->GetContext().GetChunks().FindReplica(chunk_id_, other_disk_));
+  EXPECT_TRUE(GetTerm()->GetTracker().GetMoves().empty());
+  ExpectFullRedundancy();
+}
+
+TEST_F(InterruptedMoveTest, MoveEndsIfItsCopyHasReplacedADeadReplica) {
+  options_.master.control.dead_timeout = 3s;
+  ASSERT_NO_FATAL_FAILURE(StartMove());
+
+  CutPower({&cluster_->GetNode(GetOtherServerName())});
+  GetWorld().RunFor(1min);
+
+  EXPECT_TRUE(GetTerm()->GetTracker().GetMoves().empty());
   ExpectFullRedundancy();
 }
 

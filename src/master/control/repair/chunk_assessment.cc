@@ -254,6 +254,8 @@ class Assessor {
   }
 
   std::optional<RepairRequest> PlanMove(DiskList kept_disks) const {
+    // The copy has replaced a replica that has died meanwhile, so the source must stay.
+    if (std::ranges::count(kept_disks, move_->destination) > 0) return std::nullopt;
     const auto* source = std::ranges::find(kept_disks, move_->source);
     if (source == kept_disks.end() || !HasAllCopies(SelectGoodDisks(DiskCondition::kHealthy))) {
       return std::nullopt;
