@@ -102,9 +102,9 @@ One run each of 8b778df1 on 32 EPYC cores, with the scenarios of [the manual](..
 The timings in this section are from a machine with a load average of 100 to 250, so they are given in CPU time where possible.
 
 - **The stall beside the new master** came from [placement](bugs/placement-prolongs-a-backlog.md), and the deaths of live servers could come from [the queue of registrations](bugs/registration-backlog-causes-deaths.md).
-- **One lost replica on every disk.** The comparisons were under 5% of the leader's samples, so the rate of about 200 disks a second was not their CPU time. A work queue started 8 runs between two slices of
-  all other background tasks, and 168 disks each waited for about ten replies in that same queue. A large cluster now starts 8 more for each 4,096 disks, and compares one disk in 64 at a time. In one sample of 10 s afterwards,
-  the leader found 325 losses for each second of its loop's CPU time. The noise hid any gain in elapsed time, and the two changes were not measured separately.
+- **One lost replica on every disk.** The comparisons were under 5% of the leader's samples, so I blamed their queue, which starts 8 runs between two slices of all other background tasks. Starting 88, with
+  675 instead of 168 at a time (83af42d3), **gained nothing and was reverted**: two clusters side by side found 48 and 53 losses a second, or about 150 for each second of the loop's CPU time in both. A longer run found
+  14,086 of 43,200 in 302 s, with the loop on a core for 38% of that time. The walks of the redundancy tracker over the disks that are suspect meanwhile led the profile, with 20 to 34%. They are the next thing to try.
 - **`unbatched`.** A client without an answer for 50 ms also asks a second master. Above the capacity, 16,384 clients therefore open connections to all five, and the handshakes lower the capacity further: 32,000 offered
   operations/s gave 4,500, with a backlog of 40 s, of which the script allowed 30. It now waits until its time limit, and raises the rate in steps.
 - **Scrubbing** was left unchanged, and still misses its target. At 7,600 replicas/s the loop was 28% busy, and the profile is flat: 29% in the kernel for sends and wakeups, 6% in timers, 6% in the scrubber's choice of batches,

@@ -51,18 +51,15 @@ class WorkQueue {
            entry->second.due_time <= context_.GetTime();
   }
 
-  // Between two slices of every other background task, the queue starts runs for `steps_per_slice`
-  // steps.
-  void SetMaxRunningCount(size_t max_running_count, size_t steps_per_slice = 1) {
+  void SetMaxRunningCount(size_t max_running_count) {
     max_running_count_ = max_running_count;
-    steps_per_slice_ = steps_per_slice;
     change_.NotifyOne();
   }
 
  private:
   static constexpr Duration kMinBackoff = 50ms;
   static constexpr Duration kMaxBackoff = 2s;
-  static constexpr size_t kRunsPerStep = 8;
+  static constexpr size_t kRunsPerSlice = 8;
 
   struct Entry {
     TimePoint due_time = kNoDeadline;
@@ -86,11 +83,7 @@ class WorkQueue {
       entries_[key].due_time = kNoDeadline;
       ++running_count_;
       context_.Spawn(RunHandler(key));
-      if (++run_count % (kRunsPerStep * steps_per_slice_) == 0) {
-        co_await context_.EndSlice();
-      } else if (run_count % kRunsPerStep == 0) {
-        co_await context_.EndStep();
-      }
+      if (++run_count % kRunsPerSlice == 0) co_await context_.EndSlice();
     }
   }
 
@@ -113,7 +106,6 @@ class WorkQueue {
 
   LeaderContext& context_;
   size_t max_running_count_;
-  size_t steps_per_slice_ = 1;
   const Handler handler_;
   ConditionVariable change_;
   absl::btree_map<Key, Entry> entries_;

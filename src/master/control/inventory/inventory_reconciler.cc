@@ -18,10 +18,8 @@ constexpr uint32_t kRangePageSize = kReplicasPerRange + kReplicasPerRange / 8;
 constexpr size_t kMaxRangesPerPage = 4;
 constexpr int kReplicasPerStep = 256;
 constexpr size_t kMaxBatchSize = 256;
-// A disk that differs needs about ten round trips, each of which waits for a slice of every other
-// background task. A large cluster therefore compares more at a time, and starts more in a slice.
-constexpr size_t kDisksPerConcurrentComparison = 64;
-constexpr size_t kDisksPerDispatchStep = 4096;
+// A disk that differs needs about ten round trips, so a large cluster compares more at a time.
+constexpr size_t kDisksPerConcurrentComparison = 256;
 constexpr Duration kMaxAuditInterval = 6h;
 constexpr Duration kMinAuditInterval = 10s;
 
@@ -86,10 +84,9 @@ Task<absl::Status> InventoryReconciler::ReconcileServer(ServerIndex server) {
   std::ranges::copy_if(context_.GetServers().GetServer(server).disks, std::back_inserter(disks),
                        is_due);
   audits_[server].is_due = false;
-  const size_t disk_count = context_.GetServers().GetDiskCount();
-  disk_queue_.SetMaxRunningCount(std::max(context_.settings.max_reconciliation_count,
-                                          disk_count / kDisksPerConcurrentComparison),
-                                 /*steps_per_slice=*/1 + disk_count / kDisksPerDispatchStep);
+  disk_queue_.SetMaxRunningCount(
+      std::max(context_.settings.max_reconciliation_count,
+               context_.GetServers().GetDiskCount() / kDisksPerConcurrentComparison));
   TaskGroup tasks(context_.runtime);
   for (const DiskIndex disk : disks) {
     const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
