@@ -16,6 +16,8 @@ from .transfers import start_command, wait_for_result
 # "late_power_cut" follows the run, whose result must therefore be on stable storage.
 FAULTS = (None, None, None, "kill", "kill", "node_kill", "power_cut", "late_power_cut")
 MAX_DOWNLOAD_ATTEMPT_COUNT = 5
+# A run can start over eight times, and each attempt can copy 20 MB at the limit of 1 MB/s.
+SYNC_TIMEOUT_SECONDS = 200
 
 
 class MirrorRounds:
@@ -47,7 +49,7 @@ class MirrorRounds:
             if fault in ("kill", "node_kill", "power_cut"):
                 time.sleep(self._random.expovariate(1 / 0.3))
                 self._inject_fault(fault, process)
-            result = wait_for_result(process)
+            result = wait_for_result(process, SYNC_TIMEOUT_SECONDS)
             end = time.monotonic()
             output.seek(0)
             summary = json.load(output) if result["exit_status"] == 0 else None

@@ -30,10 +30,10 @@ def start_command(environment, *arguments, stdout=subprocess.DEVNULL):
         stdout=stdout, stderr=subprocess.PIPE, text=True)
 
 
-def wait_for_result(process):
+def wait_for_result(process, timeout_seconds=HANG_TIMEOUT_SECONDS):
     """The exit status is None after a hang."""
     try:
-        message = process.communicate(timeout=HANG_TIMEOUT_SECONDS)[1]
+        message = process.communicate(timeout=timeout_seconds)[1]
     except subprocess.TimeoutExpired:
         process.kill()
         return {"exit_status": None, "message": process.communicate()[1]}
