@@ -57,6 +57,9 @@ Busy clusters, simulated, with one run for each figure:
 | 6 writers on them | 68 | 80 |
 | 32 uploads on 40 slow servers | 92 | 92 |
 
+The main job during a repair (`overload_benchmark 560`, seeds 2 to 11) has a p99 of 881 to 1,425 ms without the new wakeup, and 915 to 2,000 ms with it. The means are 1,128 and **1,240 ms**, which differ by about one standard error.
+Six of those ten seeds are worse with it, and so is seed 1. By reading, its appends of 4 MiB never reach the wakeup, which changes only the placement of the files that are stored first.
+
 Real processes in MB/s, alternating. The wide runs have files of 3,600 MiB. The distant ones have 3,300 MiB, and only the client differs.
 
 | | Before | After |
