@@ -7,7 +7,7 @@ The destination then had the chunk already, and copied it onto itself four times
 
 **Fix.** The first trim ends a move, whichever replica it removes. The requester plans another move if one is still needed.
 
-**Rejected.** Ending a move whose destination has a replica. A trim also keeps the source if a repair has meanwhile taken the destination's rack, and then removes the new replica.
+**Incomplete at first.** If another holder dies during the copy, no trim follows, so 5ae32f55 also ends a move whose destination has a replica. That rule alone would not suffice: a trim also keeps the source if a repair has meanwhile taken the destination's rack, and then removes the new replica.
 
 **Test.** `InterruptedMoveTest.MoveEndsAfterItsTrimHasRemovedADrainedReplicaInsteadOfItsSource`.
 
