@@ -109,3 +109,15 @@ def test_five_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recov
 
     result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
     check_promise(result.returncode == 0, f"four masters refused a mkdir: {result.stderr}")
+
+
+# It passes with --masters=6.
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_five_masters_restart_without_a_zone(cluster):
+    cluster.start_nodes("--racks=6", "--zones=3", "--chunkservers-per-rack=1", "--masters=5")
+    kill_nodes(cluster)
+
+    start_nodes_except(cluster, cluster.get_nodes(zone="zone1"))
+
+    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
+    check_promise(result.returncode == 0, f"two zones refused a mkdir: {result.stderr}")

@@ -36,8 +36,8 @@ LAYOUTS = {
     "small": Layout(5, 2),
     # RS(12,6).
     "racks": Layout(10, 2, has_cold_class=True),
-    # RS(10,8).
-    "zones": Layout(9, 3, zone_count=3, has_cold_class=True),
+    # RS(10,8). Five masters do not restart without a zone that has two of them.
+    "zones": Layout(9, 3, zone_count=3, master_count=6, has_cold_class=True),
 }
 MIRROR_LAYOUT = Layout(3, 1, master_count=3)
 
