@@ -1,7 +1,7 @@
 # The reproductions of earlier bugs, and the package, on 0.4.0
 
 The scripts with which models showed the bugs of earlier releases start real processes. They are not part of the repository, which has its own regression test for each fix.
-All 256 commands ran on 91fa47cf, on 32 shared cores at load averages of 25 to 250.
+All 256 commands first ran on 91fa47cf, on 32 shared cores at load averages of 25 to 250. The 254 that apply then passed in one run of the release's code, 8ae45caa, at 41 to 142.
 
 | Bugs of | Commands | Pass unchanged | Pass as adapted copies | No longer apply |
 |---|---|---|---|---|
@@ -19,6 +19,8 @@ The two that no longer apply need service by masters of 0.1.0 at feature level 1
 | Repair beside uploads meets its bound | 29.5 s against 25.5 s, at a load of 203; a known issue | 22.5 s against 25.9 s |
 | Reads pause for at most 5 s when a rack falls silent | 7.1 s, at a load of 98 | 4.2 s |
 | Deep `mkdir` keeps another team's median under 0.2 s | 0.202 s, at a load of 67 | 0.142 s |
+
+In the run of 8ae45caa, the repair beside uploads took 27.4 s at a load of 87. That exceeds its bound of 25.9 s, but not the script's tolerance.
 
 ## Adaptations
 
@@ -42,10 +44,10 @@ as [decided](bugs/surplus-replicas-keep-a-cluster-full.md); with zones it accept
 
 ## The package
 
-Both runs installed it with `apt` on a minimal Debian 12 without the checkout, and followed the installation page.
+Both runs, of 91fa47cf or a few commits later, installed it with `apt` on a minimal Debian 12 without the checkout, and followed the installation page.
 
 - **The example topology**, with a network and mount namespace for each of its ten hosts, and a dead timeout of 20 s. 24 teams stored and verified 144 files of 1.65 GiB
-  while the leader's rack was cut off and killed. No command failed, no chunk was under-replicated 25 s after the fault, and `fsck --deep` was clean.
+  while the leader's rack was cut off and killed. No command failed, no chunk was under-replicated 25 s after the fault, and `fsck --deep` was clean. The package of 8ae45caa did the same with 143 files.
 - **An emulated machine with systemd** and all nodes of five racks, three disks on LUKS and one with an external journal. Three teams stored 15 files of 100 KiB while a rack was killed and
   repaired. After a reset, the disks unlocked, and the units of the servers, a gateway and a mount started unattended. The servers restarted until their disks were mounted. All files were intact.
   A first attempt, with six teams and files of 6 MiB, timed out; the emulated processor was saturated.
