@@ -143,7 +143,8 @@ have just written, which nothing promises to survive.
 
 ### Runs while the audit was extended
 
-The machine had 32 cores and a load average of 25 to 269. "Pass" is the verdict of the final checks on the record.
+The machine had 32 cores and a load average of 25 to 269. "Pass" is the verdict after the correction of the check of `sync` below.
+Seeds 101 to 103 had a cold rule on the whole team, so the final form of `storage_classes` does not apply to their records.
 
 | Commit | Layout, masters | Seed | Minutes | Operations | Result |
 |---|---|---|---|---|---|
@@ -178,3 +179,39 @@ showed this one, and the same setting removed it. `3db67328` fixes it.
   With rules on the long-lived directories and 10 s, that is 150 to 440 MiB.
 - In one run, a paused `put` ended with SIGHUP. The shell that had started the audit exited at about that time, but no other process of its group ended, so the sender is unknown.
   It did not recur under `setsid`.
+
+## The final run of 0.4.0
+
+On commit `8ae45caa`, `--duration 30m --seed 2027` passed all 29 checks in its only attempt, with 170,849 operations and 389,500 writes in bursts. It took 39 minutes at a load average of 41 to 149,
+with the disk images in memory and `RACKFS_DISABLE_POLLING=1`. Its longest interval without a namespace change was 20.6 s, including the power cuts of the whole cluster.
+
+| Faults | Count |
+|---|---|
+| Power cuts of the cluster; of a rack | 16; 10 |
+| Zone outages; destroyed zones; lost racks | 5; 5; 6 |
+| All replicas of a chunk deleted; cold chunks of six servers deleted | 10; 4 |
+| Old or empty disks; full zones; rounds of bit flips | 20; 5; 5 |
+| Kills; pauses; partitions; clock jumps; drains; faults of a mount | 18; 40; 31; 10; 5; 203 |
+
+It committed 3,872 stripes, reduced 4,462 chunks to one copy and vacated 266 stripes. Servers decoded 1,049 MB for readers, and the offline reader decoded 15 chunks. Of 381 successful runs of `sync`, 346 overlapped a change.
+
+Encoding did not keep up with these faults: 2 GiB were still without parity 15 s into the last conversion. `wait-healthy --encoded` did not finish in the 30 s that it gets after the restore,
+so this run did not check that it returns no earlier than it should. The offline read covers a sample of 66 files; the checks of replicas and stripes cover all files of the final reads.
+
+| Check | Cases | Check | Cases |
+|---|---|---|---|
+| `durability` | 430,982 | `retention` | 1,254 |
+| `read_integrity` | 67,734 | `quota` | 1,261 |
+| `append_visibility` | 16,558 | `trash` | 1,220 |
+| `exactly_once` | 418,777 | `transfers` | 122 |
+| `linearizability` | 8,520 | `no_false_report` | 3 |
+| `refusal_has_no_effect` | 186,722 | `wide_files` | 7,811 |
+| `failover_time` | 6,860 | `parity_stripes` | 224 |
+| `repair` | 132 | `cold_stripes` | 2,167 |
+| `three_racks` | 66,339 | `offline_read` | 66 |
+| `scrub` | 5 | `storage_classes` | 62,336 |
+| `no_false_death` | 1,583 | `zone_outage` | 532 |
+| `no_hang` | 170,849 | `restore` | 29 |
+| `documented_errors` | 170,849 | `mirror` | 8,648 |
+| `no_crash` | 20 | `no_reported_loss` | 1,583 |
+| `team_isolation` | 1,230 |  |  |
