@@ -118,3 +118,65 @@ Three clusters of c7e949f4 with files of 1 GiB ran **at the same time**, with a 
 | ext4 | 560 | 1,399; 4,329 | 311 of 23,212 | 169; 175 | 2.85 |
 | ext4 with its journal on flash | 600 | 1,355; 3,893 | 252 of 25,839 | **176; 173** | 3.76 |
 | XFS | 560 | 1,220; 3,163 | 92 of 23,028 | 167; 170 | 3.17 |
+
+## Release 0.4.0
+
+`--file-mib 1024` with default settings, which include parity. The first series alternated 91fa47cf with Ceph. Its third run failed on a contended host, so a second series
+followed at higher loads. That one alternated with Ceph's dense runs, and it has no contended run. 530 and 540 MB/s were chosen to obtain a sustained load, which left no time for 560.
+
+| | Ceph 16 | 91fa47cf | 849c01a0 |
+|---|---|---|---|
+| CPU wait, s | **2,665**, 16, 12 | 4, 4, **1,227** | 2, 4, 4 |
+| 32 writers, MB/s | 233, 325, 314 | 470, 453, 468 | 476, 453, 450 |
+| Fault-free: offered; goodput | 550; 531, 551, 554 | 750; 725, 743, 758 | 800; 778, 788, 803 |
+| Its p99, ms | **1,077**, 782, 870 | 563, 571, 687 | 658, 689, 768 |
+| Degraded: offered; goodput | 300; 303, 301, 301 | 530; 529, 528, 501 | 540; 539, 538, 541 |
+| Its p99, ms | 915, **1,010**, 912 | 824, 834, **2,744** | 882, 853, 870 |
+| Its longest wait, s | 2.1, 2.4, 1.9 | 1.8, 1.4, **6.0** | 1.7, 1.5, 1.4 |
+| Refused | 0 | 0, 0, **1,596 of 29,375** | 0 |
+| Repair, s | 190, 190, 185 | 185, 187, **227** | 186, 185, 193 |
+| Its bound, s | | 197, 201, 204 | 199, 199, 205 |
+| Its peak link share, % | | 23.9, 24.0, 24.0 | 24.1, 24.0, 24.0 |
+| Stripes committed; pending | | 0; 2, 3, 6 | 0; 5, 4, 1 |
+
+### Dense servers and overload
+
+`--scenario dense`, with files of 1,536 MiB. The 64 readers start files for 15 s, and their goodput includes the time in which only the last ones still run.
+
+| | Ceph 16 | 849c01a0 |
+|---|---|---|
+| CPU wait, s | 47, 128, 3 | 61, 5, 10 |
+| 32 writers, MB/s | 1,051, 1,130, 1,137 | 1,726, 1,686, 1,753 |
+| 64 readers, MB/s | 4,197, 3,828, 4,761 | 4,405, **3,801**, 4,276 |
+| Their steady rate | 4,411, 3,817, 5,334 | 5,406, 5,396, 5,555 |
+| Their slowest file, s | 27, 30, 26 | 30, 36, 29 |
+| Degraded, 1,900 offered: goodput; p99, ms | | 1,903, 1,898, 1,881; 494, 483, 488 |
+| Repair, s; bound 85 | | 78, 74, 76 |
+
+`--scenario overload` of 849c01a0, with a CPU wait of 2, 1 and 3 s. The step at 700 MB/s is the first after the repair starts; why its p99 is the highest was not examined.
+
+| Offered MB/s | Goodput | Admitted p99, ms | Admitted maximum, ms | Refused | Slowest refusal, ms |
+|---|---|---|---|---|---|
+| 700 | 557, 587, 589 | **2,014**, 1,665, **2,793** | 3,810, 2,681, 5,070 | 515, 452, 499 | 61, 124, 48 |
+| 1,120 | 600, 614, 617 | 1,381, 1,432, 1,433 | 2,232, 2,561, 2,028 | 2,463, 2,317, 2,296 | 356, 284, 265 |
+| 2,800 | 605, 610, 612 | 1,388, 1,256, 1,289 | 2,757, 2,752, 1,905 | 10,231, 10,543, 10,540 | 330, 272, 435 |
+
+### Single transfers of e08c8a5d
+
+`--one-file-mib 5600`, in MB/s. The build step touched 72 GiB of the guest's memory. The host was nearly idle, so the gain over f39eb8c9 is not only that of the code.
+
+| | Ceph 16 | e08c8a5d |
+|---|---|---|
+| CPU wait, s | 2, 15, 1 | 9, 19, 1 |
+| Library write | 295, 295, 301 | 897, 848, 840 |
+| Library read | 791, 781, 804 | 1,086, 1,091, 1,077 |
+| `put` | | 826, 737, 779 |
+| `get`; `cat` | | 1,053, 1,025, 1,062; 957, 1,022, 1,019 |
+| `put` from a pipe; its `cat` | | 740, 843, 825; 1,057, 1,046, 1,050 |
+| Mount: write; read | | 817, 739, 841; 1,015, 1,045, 1,063 |
+| S3: upload; GET | | 770, 789, 808; 1,081, 1,088, 1,073 |
+| 64 readers of 256 MiB | 1,850, 1,472, 1,741 | 3,236, 3,223, 3,210 |
+| 30 ms away: `put`; from a pipe | | 621, 639, 565; 605, 839, 615 |
+| 30 ms away: `get`; `cat` | | 943, 960, 941; 919, 904, 867 |
+
+With four files of 2,200 MiB, `bench/mirroring.py` of that commit took 4.50, 4.50 and 4.44 s for `put -r`, and 5.38, 5.31 and 5.28 s for `sync` (CPU wait 3 s).
