@@ -80,6 +80,14 @@ def run_killed_syncs(mirror, generator, stop_event):
         assert process.returncode in (0, 1, 75, -signal.SIGKILL)
 
 
+def check_whole_files(cluster, expected_contents):
+    # The masters can still apply the last requests of a killed `sync`, so this reads one instant.
+    cluster.run_command("snapshot", "/tree", "/instant")
+    for path, (*_, content) in describe_tree(cluster, "/instant").items():
+        assert content is None or content in expected_contents, f"{path} is partial"
+    cluster.run_command("rm", "-r", "--purge", "/instant")
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("has_faults", [False, pytest.param(True, marks=pytest.mark.long)])
 def test_trees_end_equal(cluster, second_cluster, seed, has_faults):
@@ -107,8 +115,7 @@ def test_trees_end_equal(cluster, second_cluster, seed, has_faults):
             finally:
                 stop_event.set()
             syncs.result()
-        for path, (*_, content) in describe_tree(mirror.destination, "/tree").items():
-            assert content is None or content in writer.contents, f"{path} is partial"
+        check_whole_files(mirror.destination, writer.contents)
         writer.change_tree(15)
         expected_change_count = len(mirror.list_changes("--delete"))
         # A run that has to correct its plan counts further changes.
