@@ -110,3 +110,14 @@ The timings in this section are from a machine with a load average of 100 to 250
 - **Scrubbing** was left unchanged, and still misses its target. At 7,600 replicas/s the loop was 28% busy, and the profile is flat: 29% in the kernel for sends and wakeups, 6% in timers, 6% in the scrubber's choice of batches,
   and no other function above 3%. The cost is that of about 1,200 requests a second, each for the 20 s of reads that a disk may have pending. Longer batches would delay repair, because a batch cannot be recalled.
   One request for all disks of a server needs a new message.
+
+## Unbatched operations
+
+One run of e08c8a5d on 32 idle EPYC cores, with 16,384 sessions and steps of 8 s. No request failed. The backlog grows from 150,000 operations/s on, so the target of 200,000 is missed.
+
+| Offered operations/s | Completed | p50; p99; maximum, ms | Event loop busy, % |
+|---|---|---|---|
+| 50,000 | 50,010 | 0.8; 4.0; 13 | 99.9 |
+| 100,000 | 100,066 | 3.6; 505; 1,755 | 98.4 |
+| 150,000 | 147,333 | 147; 2,057; 5,322 | 99.8 |
+| 200,000 | 175,409 | 417; 3,610; 7,016 | 99.3 |

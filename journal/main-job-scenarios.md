@@ -180,3 +180,26 @@ followed at higher loads. That one alternated with Ceph's dense runs, and it has
 | 30 ms away: `get`; `cat` | | 943, 960, 941; 919, 904, 867 |
 
 With four files of 2,200 MiB, `bench/mirroring.py` of that commit took 4.50, 4.50 and 4.44 s for `put -r`, and 5.38, 5.31 and 5.28 s for `sync` (CPU wait 3 s).
+
+### Cold data
+
+`--scenario cold --file-mib 320 --set chunk.size=16MiB --step-seconds 8`, which is smaller than the scenario's defaults, so that six runs took 24 minutes. No request failed or was refused.
+
+| | Ceph 16 | e08c8a5d |
+|---|---|---|
+| CPU wait, s | **609**, 5, 43 | 23, 27, 23 |
+| 32 writers, MB/s; rackfs stores three copies first | 578, 808, 927 | 803, 826, 779 |
+| Conversion, MB/s | | **90, 88, 91** |
+| Space factor | 1.515, 1.514, 1.514 | 1.531, 1.533, 1.531 |
+| 900 MB/s offered: goodput; p99, ms | 739, 733, 820; 3,470, 4,602, 2,518 | 851, 911, 895; 141, 159, 149 |
+| 1,500 MB/s offered: goodput; p99, ms | 730, 713, 807; 11,174, 11,002, 9,436 | 1,498, 1,488, 1,497; 226, 231, 213 |
+| Degraded, 450 MB/s offered: goodput | 447, 451, 450 | 453, 451, 451 |
+| Its p99, ms | 557, 466, 472 | **1,894**, 945, **1,104** |
+| Its longest wait, s | 1.8, 1.3, 2.0 | 7.1, 5.2, 5.0 |
+| Repaired GB; seconds from the failure | 1.7, 1.6, 1.6; 144, 138, 137 | 1.8, 1.7, 1.6; 61, 59, 55 |
+| Repair, MB/s | 13.8, 13.7, 14.0 | **43.5, 44.8, 46.2** |
+| Its peak link share, % | | 23.9, 24.0, 24.0 |
+| Reading all files, MB/s | 704, 670, 675 | 2,121, 2,298, 2,289 |
+
+The conversion agrees with [the simulation](cold-data-path.md#at-the-size-of-the-scenario), and the degraded p99 is higher than its 656 to 713 ms. The pause just after the failure is a larger share of these short repairs,
+which probably explains that; the time of the slow reads was not recorded. The two systems were not compared at the same repair rate.
