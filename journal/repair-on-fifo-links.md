@@ -146,3 +146,15 @@ the copies that the new leader stops and repeats, and sources whose backlog has 
 
 I first split the test and marked its time bound `marginal`, which took it out of CI. A model that had not written the split rejected it:
 the test is not wrong, and the replacement was easier. The original test is back in CI, where it can fail until the tail is fixed.
+
+## An outlier in 0.4.0
+
+`test_repair_on_saturated_links_keeps_cap_and_bound[waiting-fifo]` took 8.97 s against a bound of 8.61 s in one run of CI, beside the other timed tests. The cap held.
+I suspected the moves that now start for chunks with a dead replica, because the test takes the time of the last written replica. Alternating runs, three at a time on ten cores each, showed no difference:
+
+| Build | Runs | Repair, s | Bound, s | Exceeded |
+|---|---|---|---|---|
+| Before those moves | 16 | 6.96 to 7.65 | 7.89 to 8.19 | 0 |
+| 248441c0 | 17 | 6.84 to 7.40 | 7.70 to 8.19 | 0 |
+
+That does not exclude a rare move. The cause is unknown, and the test is unchanged.
