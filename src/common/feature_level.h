@@ -17,9 +17,11 @@ inline constexpr FeatureLevel kFeatureLevel2 = 2;
 inline constexpr FeatureLevel kFeatureLevel3 = 3;
 // Release 0.4.0.
 inline constexpr FeatureLevel kFeatureLevel4 = 4;
+// Release 0.5.0.
+inline constexpr FeatureLevel kFeatureLevel5 = 5;
 
 // The highest level that this binary supports, at which a new cluster starts.
-inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel4;
+inline constexpr FeatureLevel kMaxFeatureLevel = kFeatureLevel5;
 
 // `report` is a heartbeat or a liveness view. Release 0.1.0 reports no level.
 template <typename Report>

@@ -80,6 +80,10 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
     "rackfs.proto.Truncate.set_attributes",
 };
 
+const std::initializer_list<const char*> kLevel5FieldNames = {
+    // One name for each line, in alphabetical order.
+};
+
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;
 
 FeatureLevel FindLevel(const LevelMap& levels, const FieldDescriptor* field) {
@@ -92,6 +96,7 @@ struct LevelSchema {
     for (const char* name : kLevel2FieldNames) AddField(name, kFeatureLevel2);
     for (const char* name : kLevel3FieldNames) AddField(name, kFeatureLevel3);
     for (const char* name : kLevel4FieldNames) AddField(name, kFeatureLevel4);
+    for (const char* name : kLevel5FieldNames) AddField(name, kFeatureLevel5);
     AddEnclosingFields(proto::Command::descriptor());
   }
 

@@ -91,11 +91,13 @@ TEST(FeatureLevelFieldsTest, EveryNewFieldOfACommandIsListed) {
   constexpr int kRelease010ClientFieldCount = 159;
   constexpr int kRelease020FieldCount = 277;
   constexpr int kRelease030FieldCount = 323;
+  constexpr int kRelease040FieldCount = 400;
   EXPECT_EQ(CountFields(proto::ClientCommand::descriptor(), kFeatureLevel1),
             kRelease010ClientFieldCount);
   EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel2), kRelease020FieldCount);
-  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel3), kRelease030FieldCount)
-      << "add the new field to kLevel4FieldNames";
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel3), kRelease030FieldCount);
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel4), kRelease040FieldCount)
+      << "add the new field to kLevel5FieldNames";
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 HOST = "127.0.10.1"
 # The feature level at which each release starts a cluster, and that of the binary under test.
 RELEASE_LEVELS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3}
-MAX_FEATURE_LEVEL = 4
+MAX_FEATURE_LEVEL = 5
 
 
 def generate_periodic_bytes(size, seed):
