@@ -149,6 +149,8 @@ proto::LeaderStamp LeaderContext::CreateStamp() const {
   stamp.set_first_log_index(leadership_.first_log_index);
   stamp.set_applied_log_index(master.GetLog().GetAppliedIndex());
   stamp.set_backup_unix_ms(GetState().GetBackupHolds().GetLastBackupUnixMs());
+  stamp.set_backup_log_index(GetState().GetBackupHolds().GetProgress().finished_log_index());
+  stamp.set_epoch_start_log_index(GetState().GetEpochStartLogIndex());
   return stamp;
 }
 

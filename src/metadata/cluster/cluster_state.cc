@@ -68,6 +68,9 @@ absl::Status ClusterState::ApplyCommand(const proto::ClusterCommand& command) {
       if (HasFeatureLevel(kFeatureLevel4)) {
         backup_before_freeze_unix_ms_ = GetBackupBeforeFreezeUnixMs();
       }
+      if (HasFeatureLevel(kFeatureLevel5)) {
+        backup_before_freeze_log_index_ = GetBackupBeforeFreezeLogIndex();
+      }
       freeze_reason_ = command.freeze_cluster().reason();
       return absl::OkStatus();
     case proto::ClusterCommand::kStartEpoch:
@@ -252,6 +255,13 @@ void ClusterState::HoldChunkForBackup(ChunkId chunk_id) {
   }
 }
 
+std::optional<LogIndex> ClusterState::GetBackupBeforeFreezeLogIndex() const {
+  if (backup_before_freeze_log_index_) return backup_before_freeze_log_index_;
+  const LogIndex log_index = backup_holds_.GetProgress().finished_log_index();
+  if (freeze_log_index_ != 0 && log_index > freeze_log_index_) return std::nullopt;
+  return log_index;
+}
+
 absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   if (command.epoch() <= epoch_ || command.epoch() > kMaxEpoch) {
     return absl::FailedPreconditionError(
@@ -282,6 +292,7 @@ absl::Status ClusterState::StartEpoch(const proto::StartEpoch& command) {
   CancelRestoredDeletions();
   freeze_log_index_ = 0;
   backup_before_freeze_unix_ms_.reset();
+  backup_before_freeze_log_index_.reset();
   for (DiskIndex index = 0; index < servers_.GetDiskCount(); ++index) {
     DiskRecord disk = servers_.GetDisk(index);
     disk.is_reconciled = false;

@@ -159,6 +159,10 @@ class ClusterState {
   int64_t GetBackupBeforeFreezeUnixMs() const {
     return backup_before_freeze_unix_ms_.value_or(backup_holds_.GetLastBackupUnixMs());
   }
+  // The log index of that start. Unknown below level 5 once the frozen state has been backed up.
+  std::optional<LogIndex> GetBackupBeforeFreezeLogIndex() const;
+  // False if the cluster froze below level 4, so that a backup would replace the two values above.
+  bool IsBackupBeforeFreezeRecorded() const { return backup_before_freeze_unix_ms_.has_value(); }
   bool HasRecordedRestore() const { return !restores_.empty(); }
   // Returns Unavailable while the cluster is frozen.
   absl::Status CheckNotFrozen() const;
@@ -269,6 +273,7 @@ class ClusterState {
   // Zero unless the cluster was frozen at feature level 3.
   LogIndex freeze_log_index_ = 0;
   std::optional<int64_t> backup_before_freeze_unix_ms_;
+  std::optional<LogIndex> backup_before_freeze_log_index_;
   ProposerHistory proposers_;
   proto::BackgroundPolicy background_policy_;
   proto::LoggedSettings logged_settings_;

@@ -184,6 +184,9 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     if (record.header().has_backup_before_freeze_unix_ms()) {
       backup_before_freeze_unix_ms_ = record.header().backup_before_freeze_unix_ms();
     }
+    if (record.header().has_backup_before_freeze_log_index()) {
+      backup_before_freeze_log_index_ = record.header().backup_before_freeze_log_index();
+    }
     proposers_.DecodeProposers(record.header());
     background_policy_ = record.header().background_policy();
     logged_settings_ = record.header().settings();

@@ -149,6 +149,9 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
   if (epoch_start_unix_ms_ != 0) header.set_epoch_start_log_index(epoch_start_log_index_);
   header.set_freeze_reason(freeze_reason_);
   header.set_freeze_log_index(freeze_log_index_);
+  if (backup_before_freeze_log_index_) {
+    header.set_backup_before_freeze_log_index(*backup_before_freeze_log_index_);
+  }
   if (backup_before_freeze_unix_ms_) {
     header.set_backup_before_freeze_unix_ms(*backup_before_freeze_unix_ms_);
   }
