@@ -88,11 +88,7 @@ absl::Status CommandLog::AdmitLeaderRequest(const RequestContext& context) {
 
 absl::Status CommandLog::CheckClientRelease(const RequestContext& context) const {
   if (!context.lacks_feature_level) return absl::OkStatus();
-  const bool has_level_4 = GetClusterState().HasFeatureLevel(kFeatureLevel4);
-  if (!has_level_4 && GetHistoryVersion() == 0) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("upgrade this client to release 0.4.0 or later, because the cluster %s",
-                      has_level_4 ? "has feature level 4" : "has been restored"));
+  return absl::FailedPreconditionError("upgrade this client to release 0.4.0 or later");
 }
 
 absl::Status CommandLog::AdmitQuery(const RequestContext& context) const {

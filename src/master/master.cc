@@ -113,8 +113,7 @@ struct Master::Components {
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
                        expiry_manager, team_load, settings.GetMemoryLimits()),
-        administration_service(runtime, rpc_server, master_client, log, controller, liveness,
-                               team_load, settings),
+        administration_service(runtime, rpc_server, log, controller, liveness, team_load, settings),
         request_relay(rpc_server, master_client, log) {
     state.SetSettingsListener(std::bind_front(&LiveSettings::ApplyLoggedValues, &settings));
   }

@@ -42,16 +42,6 @@ class RpcServer::ConnectionSet {
     return absl::OkStatus();
   }
 
-  std::vector<Peer> ListPeersWithoutFeatureLevel() const {
-    std::vector<Peer> peers;
-    for (const auto& connection : connections_) {
-      if (connection->LacksFeatureLevel()) {
-        peers.push_back({connection->GetPrincipal(), connection->GetPeerHost()});
-      }
-    }
-    return peers;
-  }
-
  private:
   using ConnectionList = std::list<std::shared_ptr<ServerConnection>>;
 
@@ -155,10 +145,6 @@ RpcServer::RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions option
                                                    methods_, admission_)) {}
 
 RpcServer::~RpcServer() = default;
-
-std::vector<RpcServer::Peer> RpcServer::ListPeersWithoutFeatureLevel() const {
-  return connections_->ListPeersWithoutFeatureLevel();
-}
 
 absl::Status RpcServer::Start() { return connections_->StartListening(); }
 

@@ -53,11 +53,6 @@ class RpcServer {
   template <typename Request>
   using PoolSelector = std::function<std::optional<AdmissionPool>(const Request&)>;
 
-  struct Peer {
-    Principal principal;
-    std::string host;
-  };
-
   RpcServer(Runtime& runtime, ClusterKeys keys, RpcServerOptions options);
   ~RpcServer();
 
@@ -81,9 +76,6 @@ class RpcServer {
   uint64_t GetWaitingCount(uint16_t method_id, const AdmissionPool& pool) {
     return admission_.GetController(method_id, pool).GetWaitingCount();
   }
-
-  // One entry for each open connection whose requests have RequestContext::lacks_feature_level.
-  std::vector<Peer> ListPeersWithoutFeatureLevel() const;
 
   // Starts listening. Returns an error if the address cannot be bound.
   absl::Status Start();

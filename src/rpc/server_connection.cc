@@ -123,9 +123,6 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
   read_deadline_ = now + kStallTimeout;
   last_call_id_ = prefix.call_id;
   ++active_call_count_;
-  if (prefix.method_id != kPingMethod.id) {
-    lacks_feature_level_ = !principal_.is_server && prefix.team_id == 0;
-  }
   auto call = std::make_unique<Call>();
   call->call_id = prefix.call_id;
   call->context = {.principal = principal_,
@@ -133,7 +130,7 @@ Task<absl::Status> ServerConnection::ReceiveRequest() {
                    .deadline = now + std::chrono::milliseconds(prefix.timeout_ms),
                    .connection_id = connection_id_,
                    .retransmission_meter = &retransmission_meter_,
-                   .lacks_feature_level = lacks_feature_level_};
+                   .lacks_feature_level = !principal_.is_server && prefix.team_id == 0};
   if (const absl::Status refusal = AdmitCall(prefix, *call); !refusal.ok()) {
     QueueReply(std::move(call), refusal);
     co_return co_await reader_.SkipBytes(body_bytes);

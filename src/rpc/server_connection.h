@@ -37,11 +37,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // Returns since when the connection has been open without a request in progress.
   std::optional<TimePoint> GetIdleStart() const;
 
-  // True while the connection is open, if a request had RequestContext::lacks_feature_level.
-  bool LacksFeatureLevel() const { return lacks_feature_level_ && !is_closed_; }
-  const Principal& GetPrincipal() const { return principal_; }
-  std::string GetPeerHost() const { return stream_->GetPeerHost(); }
-
   // Tells the client that later requests are not executed. The connection must be idle.
   void StartClosing();
 
@@ -86,7 +81,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   // The counters of the transport when a deadline was last extended.
   uint64_t checked_received_bytes_ = 0;
   uint64_t checked_acknowledged_bytes_ = 0;
-  bool lacks_feature_level_ = false;
   bool is_closed_ = false;
 };
 

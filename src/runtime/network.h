@@ -70,9 +70,6 @@ class Stream {
   // Limits the bytes that the peer may have in flight. Zero removes the limit.
   virtual void LimitReceiveWindow(uint64_t /*byte_count*/) {}
 
-  // The numeric address of the other side without a port, or "unknown".
-  virtual std::string GetPeerHost() const { return "unknown"; }
-
   // The identity of the key with which the connecting side authenticated.
   virtual const std::string& GetIdentity() const = 0;
 };

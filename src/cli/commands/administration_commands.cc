@@ -162,8 +162,6 @@ void AddRaiseFeatureLevelCommand(Command& root) {
                                      "Finish an upgrade; no server can return to an older release");
   const auto& level_text =
       command.AddArgument("LEVEL", absl::StrFormat("At most %d in this release", kMaxFeatureLevel));
-  const auto& locks_out_clients = command.AddFlag(
-      "--lock-out-clients", "Proceed although clients of an earlier release are connected");
   SetClientAction(command, [&](Client& client) {
     FeatureLevel level = 0;
     if (!absl::SimpleAtoi(level_text, &level)) {
@@ -172,7 +170,6 @@ void AddRaiseFeatureLevelCommand(Command& root) {
     }
     proto::AdministrationRequest request;
     request.mutable_raise_feature_level()->set_feature_level(level);
-    request.set_locks_out_clients(locks_out_clients);
     return AdministerCluster(client, request).Get().status();
   });
 }

@@ -10,7 +10,7 @@
 namespace rackfs {
 
 // The rules of lower levels are used only to replay the logs of earlier releases.
-inline constexpr FeatureLevel kMinServedFeatureLevel = kFeatureLevel3;
+inline constexpr FeatureLevel kMinServedFeatureLevel = kFeatureLevel4;
 
 // What one master knows about whether its state is the latest one of the cluster.
 //

@@ -40,8 +40,7 @@ absl::Status MakeConcurrentChangeError() {
 }  // namespace
 
 AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_server,
-                                             RpcClient& master_client, CommandLog& log,
-                                             ClusterController& controller,
+                                             CommandLog& log, ClusterController& controller,
                                              const LivenessMonitor& liveness,
                                              TeamLoadTracker& team_load,
                                              const LiveSettings& settings)
@@ -51,7 +50,6 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
       team_load_(team_load),
       settings_(settings),
       level_checker_(log, liveness),
-      outdated_client_finder_(runtime, rpc_server, master_client, log),
       group_change_mutex_(runtime, 1),
       refusal_auditor_(runtime) {
   runtime.Spawn(MigrateCluster(runtime));
@@ -137,6 +135,19 @@ absl::Status AdministrationService::CheckAllowsChanges() const {
       "the cluster is frozen and refuses changes; check it, then run `rackfs accept-restore`");
 }
 
+absl::Status AdministrationService::CheckAllowsBackup() const {
+  const RestoreState state = log_.GetRestoreState();
+  RETURN_IF_ERROR(CheckAdmitsCommands(state));
+  // A frozen cluster passes the check above at any level.
+  if (log_.NeedsMigration()) return CheckAdmitsCommands(RestoreState::kMigrating);
+  if (state != RestoreState::kFrozen || log_.GetClusterState().IsBackupBeforeFreezeRecorded()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      "the cluster froze below feature level 4, so a backup would hide from `accept-restore` that "
+      "a later one exists; accept the restore first");
+}
+
 Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Member new_member,
                                                         TimePoint deadline) {
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewMaster(new_member));
@@ -153,7 +164,7 @@ Task<absl::Status> AdministrationService::ReplaceMaster(std::string old_name, Me
 }
 
 Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
-                                                            bool locks_out_clients,
+
                                                             TimePoint deadline) {
   const auto check_state = [&] {
     const bool is_migration =
@@ -163,10 +174,6 @@ Task<absl::Status> AdministrationService::RaiseFeatureLevel(FeatureLevel level,
   CO_RETURN_IF_ERROR(check_state());
   // Without the lock, so that the attempts of a request wait for a silent master concurrently.
   CO_RETURN_IF_ERROR(co_await level_checker_.CheckNewLevel(level));
-  if (level >= kFeatureLevel4 && !log_.GetClusterState().HasFeatureLevel(kFeatureLevel4) &&
-      !locks_out_clients) {
-    CO_RETURN_IF_ERROR(co_await outdated_client_finder_.CheckNoneIsConnected());
-  }
   const Semaphore::Permit lock = co_await group_change_mutex_.Acquire(1, deadline);
   if (!lock) co_return MakeConcurrentChangeError();
   CO_RETURN_IF_ERROR(log_.CheckLeadership());
@@ -186,8 +193,7 @@ Task<> AdministrationService::MigrateCluster(Runtime& runtime) {
         !log_.GetLog().GetLeadership() || !AllowsMigration(log_.GetRestoreState())) {
       continue;
     }
-    const absl::Status status = co_await RaiseFeatureLevel(
-        kMinServedFeatureLevel, /*locks_out_clients=*/false, kNoDeadline);
+    const absl::Status status = co_await RaiseFeatureLevel(kMinServedFeatureLevel, kNoDeadline);
     if (status.ok()) {
       spdlog::info("migrated the cluster: feature_level={}", kMinServedFeatureLevel);
     } else if (std::exchange(logged_status, status) != status) {
@@ -211,8 +217,7 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       co_return co_await ReplaceMaster(change.old_name(), std::move(member), deadline);
     }
     case proto::AdministrationRequest::kRaiseFeatureLevel:
-      co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(),
-                                           request.locks_out_clients(), deadline);
+      co_return co_await RaiseFeatureLevel(request.raise_feature_level().feature_level(), deadline);
     case proto::AdministrationRequest::kRemoveServer:
       CO_RETURN_IF_ERROR(CheckAllowsChanges());
       co_return co_await controller_.RemoveServer(request.remove_server());
@@ -223,17 +228,11 @@ Task<absl::Status> AdministrationService::ExecuteOperation(proto::Administration
       break;
     case proto::AdministrationRequest::kUpdateSettings:
       CO_RETURN_IF_ERROR(CheckAllowsChanges());
-      if (!log_.GetClusterState().HasFeatureLevel(kFeatureLevel4)) {
-        co_return absl::FailedPreconditionError(
-            "logged settings need feature level 4; run `rackfs raise-feature-level 4`");
-      }
       CO_RETURN_IF_ERROR(ValidateSettingsUpdate(request.update_settings()));
       *command.mutable_update_settings() = request.update_settings();
       break;
     case proto::AdministrationRequest::kStartBackup:
-      CO_RETURN_IF_ERROR(CheckAdmitsCommands(log_.GetRestoreState()));
-      // A frozen cluster passes the check above at any level.
-      if (log_.NeedsMigration()) co_return CheckAdmitsCommands(RestoreState::kMigrating);
+      CO_RETURN_IF_ERROR(CheckAllowsBackup());
       command.mutable_start_backup();
       break;
     case proto::AdministrationRequest::kFinishBackup:

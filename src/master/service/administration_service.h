@@ -5,7 +5,6 @@
 #include "master/live_settings.h"
 #include "master/service/audit_log.h"
 #include "master/service/feature_level_checker.h"
-#include "master/service/outdated_client_finder.h"
 #include "master/service/team_load_tracker.h"
 #include "proto/administration.pb.h"
 #include "rpc/rpc_server.h"
@@ -19,10 +18,9 @@ namespace rackfs {
 // Lifetime: it and the constructor's arguments must outlive Runtime::Shutdown().
 class AdministrationService {
  public:
-  AdministrationService(Runtime& runtime, RpcServer& rpc_server, RpcClient& master_client,
-                        CommandLog& log, ClusterController& controller,
-                        const LivenessMonitor& liveness, TeamLoadTracker& team_load,
-                        const LiveSettings& settings);
+  AdministrationService(Runtime& runtime, RpcServer& rpc_server, CommandLog& log,
+                        ClusterController& controller, const LivenessMonitor& liveness,
+                        TeamLoadTracker& team_load, const LiveSettings& settings);
 
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
@@ -38,9 +36,9 @@ class AdministrationService {
   Task<absl::Status> AuthorizeChange(RequestContext context,
                                      const google::protobuf::Message& request);
   absl::Status CheckAllowsChanges() const;
+  absl::Status CheckAllowsBackup() const;
   Task<absl::Status> ReplaceMaster(std::string old_name, Member new_member, TimePoint deadline);
-  Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, bool locks_out_clients,
-                                       TimePoint deadline);
+  Task<absl::Status> RaiseFeatureLevel(FeatureLevel level, TimePoint deadline);
   // Raises the state of an earlier release to kMinServedFeatureLevel, also while it is frozen.
   Task<> MigrateCluster(Runtime& runtime);
   Task<absl::Status> ExecuteOperation(proto::AdministrationRequest request, TimePoint deadline);
@@ -51,7 +49,6 @@ class AdministrationService {
   TeamLoadTracker& team_load_;
   const LiveSettings& settings_;
   FeatureLevelChecker level_checker_;
-  OutdatedClientFinder outdated_client_finder_;
   // Serializes changes of the members and of the feature level, since each checks the other.
   Semaphore group_change_mutex_;
   RefusalAuditor refusal_auditor_;

@@ -35,7 +35,7 @@ struct BlockingServers {
 
   std::vector<std::string> outdated_names;
   std::vector<std::string> silent_names;
-  // From level 4 on, DeletionChecker keeps no replica of levels 1 and 2 for these masters.
+  // From level 5 on, DeletionChecker keeps no replica of levels 1 and 2 for these masters.
   std::vector<std::string> lagging_names;
 };
 

@@ -1,7 +1,6 @@
 #include "runtime/linux/tcp_stream.h"
 
 #include <linux/tcp.h>
-#include <netdb.h>
 #include <netinet/in.h>
 
 #include <algorithm>
@@ -103,18 +102,6 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
     socket_->SetOption(IPPROTO_TCP, TCP_WINDOW_CLAMP,
                        static_cast<int>(byte_count == 0 ? kMaxWindowBytes
                                                         : std::min(byte_count, kMaxWindowBytes)));
-  }
-
-  std::string GetPeerHost() const override {
-    sockaddr_storage storage{};
-    auto* address = reinterpret_cast<sockaddr*>(&storage);
-    socklen_t length = sizeof(storage);
-    std::array<char, NI_MAXHOST> host{};
-    if (!socket_->CheckOpen().ok() || getpeername(socket_->GetHandle(), address, &length) != 0 ||
-        getnameinfo(address, length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
-      return Stream::GetPeerHost();
-    }
-    return host.data();
   }
 
   const std::string& GetIdentity() const override { return identity_; }

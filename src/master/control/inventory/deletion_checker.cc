@@ -155,7 +155,7 @@ DeletionBlocker DeletionChecker::ExplainUnscheduledReplica(ChunkId chunk_id) con
 // replicas.
 bool DeletionChecker::MayMasterLackCompaction(ChunkId chunk_id,
                                               const PendingDeletion& deletion) const {
-  if (context_.GetState().HasFeatureLevel(kFeatureLevel4) || IsClusterSpecific(chunk_id)) {
+  if (context_.GetState().HasFeatureLevel(kFeatureLevel5) || IsClusterSpecific(chunk_id)) {
     return false;
   }
   return std::ranges::any_of(
