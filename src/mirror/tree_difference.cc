@@ -155,7 +155,8 @@ class ChangeCollector final : public TreePairVisitor {
 absl::StatusOr<std::vector<TreeChange>> ListTreeChanges(
     Client& client, const std::string& old_root, const std::string& new_root,
     const std::vector<std::string>& excluded_patterns) {
-  ASSIGN_OR_RETURN(ExclusionFilter filter, ExclusionFilter::ParsePatterns(excluded_patterns));
+  ASSIGN_OR_RETURN(ExclusionFilter filter,
+                   ExclusionFilter::ParsePatterns(excluded_patterns, {old_root, new_root}));
   const uint64_t rollback_count = GetRollbackCount(client);
   const StoredTreeReader old_tree(client, old_root);
   const StoredTreeReader new_tree(client, new_root);

@@ -287,8 +287,8 @@ class MirrorPass {
 
 MirrorResult MirrorTree(Client& source, const std::string& source_directory, Client& destination,
                         const std::string& destination_directory, const MirrorOptions& options) {
-  const absl::StatusOr<ExclusionFilter> filter =
-      ExclusionFilter::ParsePatterns(options.excluded_patterns);
+  const absl::StatusOr<ExclusionFilter> filter = ExclusionFilter::ParsePatterns(
+      options.excluded_patterns, {source_directory, destination_directory});
   MirrorResult result = {.status = filter.status()};
   for (int pass_count = 0; filter.ok() && pass_count < mirror::kMaxPassCount; ++pass_count) {
     result.status =

@@ -27,11 +27,13 @@ struct UploadGroup {
 // By target path.
 using UploadGroups = std::map<std::string, UploadGroup>;
 
-absl::StatusOr<UploadGroups> FindUploads(Client& client, const std::string& path,
-                                         bool is_recursive) {
+absl::StatusOr<UploadGroups> FindUploads(Client& client, const std::string& path, bool is_recursive,
+                                         bool includes_held_copies) {
   ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
   const std::string target = JoinPath(components);
-  const std::string prefix = components.empty() ? target : target + "/";
+  // The target of a copy that is held for a mirror is relative.
+  const std::string root_prefix = includes_held_copies ? "" : "/";
+  const std::string prefix = components.empty() ? root_prefix : target + "/";
   UploadGroups groups;
   for (std::optional<uint64_t> start_after = 0; start_after;) {
     ASSIGN_OR_RETURN(const UploadPage page, client.ListUploads(*start_after).Get());
@@ -51,7 +53,8 @@ absl::StatusOr<UploadGroups> FindUploads(Client& client, const std::string& path
 }
 
 absl::Status ListUploads(Client& client, const std::string& path, bool is_json) {
-  ASSIGN_OR_RETURN(const UploadGroups groups, FindUploads(client, path, /*is_recursive=*/true));
+  ASSIGN_OR_RETURN(const UploadGroups groups,
+                   FindUploads(client, path, /*is_recursive=*/true, /*includes_held_copies=*/true));
   JsonArrayPrinter json_printer;
   if (!is_json) PrintLine(absl::StrFormat("%-20s %15s  TARGET", "LAST WRITE", "SIZE"));
   for (const auto& [target, group] : groups) {
@@ -68,7 +71,8 @@ absl::Status ListUploads(Client& client, const std::string& path, bool is_json) 
 }
 
 absl::Status AbortUploads(Client& client, const std::string& path, bool is_recursive) {
-  ASSIGN_OR_RETURN(const UploadGroups groups, FindUploads(client, path, is_recursive));
+  ASSIGN_OR_RETURN(const UploadGroups groups,
+                   FindUploads(client, path, is_recursive, /*includes_held_copies=*/false));
   if (groups.empty() && !is_recursive) {
     return absl::NotFoundError(
         absl::StrFormat("no unfinished upload has the target %s; see `rackfs uploads list`", path));

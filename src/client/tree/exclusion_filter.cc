@@ -1,14 +1,15 @@
 #include "client/tree/exclusion_filter.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
-#include <clocale>
+#include <filesystem>
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+
+#include "client/tree/glob.h"
+#include "common/status.h"
 
 namespace rackfs {
 namespace {
@@ -21,19 +22,37 @@ size_t FindLastComponents(const std::string& path, size_t component_count) {
   return 0;
 }
 
-// "?" and "[...]" match one UTF-8 character, whatever the locale of the process.
-bool MatchesGlob(const std::string& glob, const char* path) {
-  static auto* const kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  auto* const previous_locale = uselocale(kUtf8Locale);
-  const bool is_match = fnmatch(glob.c_str(), path, FNM_PATHNAME) == 0;
-  uselocale(previous_locale);
-  return is_match;
+// Other tools expand "{a,b}".
+bool HasAlternatives(const std::string& pattern) {
+  for (size_t start = pattern.find('{'); start != std::string::npos;
+       start = pattern.find('{', start + 1)) {
+    const size_t end = pattern.find('}', start);
+    const bool is_escaped = start > 0 && (pattern[start - 1] == '\\' || pattern[start - 1] == '[');
+    if (!is_escaped && end != std::string::npos && pattern.find(',', start) < end) return true;
+  }
+  return false;
+}
+
+// Fails if `pattern` is a path below `root`, instead of one that is relative to it.
+absl::Status CheckPatternOmitsRoot(const std::string& pattern, const std::string& root) {
+  const std::string path = std::filesystem::path(pattern).lexically_normal();
+  std::error_code error;
+  for (const std::filesystem::path& directory :
+       {std::filesystem::path(root), std::filesystem::absolute(root, error)}) {
+    const std::string prefix = (directory / "").lexically_normal();
+    if (prefix.size() <= 1 || path.size() <= prefix.size() || !path.starts_with(prefix)) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the exclusion pattern \"%s\" begins with the directory %s, but patterns are relative to "
+        "it; use \"/%s\", or put a \\ before the first name if an entry has that name too",
+        pattern, root, path.substr(prefix.size())));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::StatusOr<ExclusionFilter> ExclusionFilter::ParsePatterns(
-    const std::vector<std::string>& patterns) {
+    const std::vector<std::string>& patterns, const std::vector<std::string>& roots) {
   ExclusionFilter filter;
   for (const std::string& text : patterns) {
     const std::string pattern = text.substr(text.starts_with("./") ? 1 : 0);
@@ -49,6 +68,13 @@ absl::StatusOr<ExclusionFilter> ExclusionFilter::ParsePatterns(
           "leading / matches at any depth, and excludes everything below a directory",
           text));
     }
+    if (HasAlternatives(pattern)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the exclusion pattern \"%s\" contains {a,b}, which is not supported; give one pattern "
+          "for each alternative, or write \\{ for a literal brace",
+          text));
+    }
+    for (const std::string& root : roots) RETURN_IF_ERROR(CheckPatternOmitsRoot(text, root));
     filter.patterns_.push_back({.glob = absl::StrJoin(components, "/"),
                                 .component_count = components.size(),
                                 .is_anchored = pattern.starts_with('/'),
@@ -62,7 +88,7 @@ bool ExclusionFilter::IsExcluded(const std::string& path, bool is_directory) con
     if (pattern.requires_directory && !is_directory) return false;
     const size_t index =
         pattern.is_anchored ? 0 : FindLastComponents(path, pattern.component_count);
-    return MatchesGlob(pattern.glob, path.c_str() + index);
+    return MatchesGlob(pattern.glob, std::string_view(path).substr(index));
   });
 }
 

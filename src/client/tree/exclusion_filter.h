@@ -12,9 +12,11 @@ namespace rackfs {
 // Thread ownership: immutable.
 class ExclusionFilter {
  public:
-  // Returns InvalidArgument for a pattern that can match no path, or that contains "**". Such a
-  // pattern would not protect from deletion what its author expects.
-  static absl::StatusOr<ExclusionFilter> ParsePatterns(const std::vector<std::string>& patterns);
+  // Returns InvalidArgument for a pattern that can match no path, contains "**" or "{a,b}", or
+  // begins with one of `roots`, which are the paths of the compared trees. Such a pattern would not
+  // protect from deletion what its author expects.
+  static absl::StatusOr<ExclusionFilter> ParsePatterns(const std::vector<std::string>& patterns,
+                                                       const std::vector<std::string>& roots);
 
   // `path` is relative to the root of the tree. Its ancestors are not checked.
   bool IsExcluded(const std::string& path, bool is_directory) const;

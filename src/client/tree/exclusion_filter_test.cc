@@ -6,7 +6,9 @@ namespace rackfs {
 namespace {
 
 bool IsExcluded(const std::string& pattern, const std::string& path, bool is_directory = false) {
-  return ExclusionFilter::ParsePatterns({pattern}).value().IsExcluded(path, is_directory);
+  return ExclusionFilter::ParsePatterns({pattern}, {"/video", "/"})
+      .value()
+      .IsExcluded(path, is_directory);
 }
 
 TEST(ExclusionFilterTest, MatchesTheLastComponents) {
@@ -34,9 +36,18 @@ TEST(ExclusionFilterTest, QuestionMarkMatchesOneCharacter) {
   EXPECT_TRUE(IsExcluded("caf*", "caf\xe9"));
 }
 
+TEST(ExclusionFilterTest, EscapesSelectBracesAndTheNameOfTheRoot) {
+  EXPECT_TRUE(IsExcluded("\\{a,b}", "{a,b}"));
+  EXPECT_TRUE(IsExcluded("{a}", "{a}"));
+  EXPECT_TRUE(IsExcluded("/video", "video"));
+  EXPECT_TRUE(IsExcluded("/\\video/a", "video/a"));
+}
+
 TEST(ExclusionFilterTest, RejectsPatternsThatWouldNotMatchAsIntended) {
-  for (const char* pattern : {"", "/", ".", "../a", "**/a"}) {
-    EXPECT_TRUE(absl::IsInvalidArgument(ExclusionFilter::ParsePatterns({pattern}).status()))
+  for (const char* pattern : {"", "/", ".", "../a", "**/a", "*.{exr,dpx}", "/video/a/renders",
+                              "copy/renders", "./copy/renders/"}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(
+        ExclusionFilter::ParsePatterns({pattern}, {"/video/a/.", "copy"}).status()))
         << pattern;
   }
 }

@@ -1,9 +1,11 @@
 #include "client/tree/transfer_plan.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "client/posix_attributes.h"
+#include "client/tree/mass_deletion.h"
 #include "client/tree/tree_comparison.h"
 #include "common/status.h"
 
@@ -20,11 +22,12 @@ class TransferPlanner final : public TreePairVisitor {
       : options_(options), file_mode_mask_(file_mode_mask) {}
 
   absl::StatusOr<bool> VisitPair(const EntryPair& pair) override {
+    if (pair.destination != nullptr && !IsDirectory(pair.destination)) ++destination_file_count_;
     if (pair.source == nullptr) {
       return options_.delete_extraneous &&
              VisitDeletedEntry(pair, ancestors_.back().is_deleted_early);
     }
-    has_source_entries_ |= !pair.path.empty();
+    has_source_files_ |= !IsDirectory(pair.source);
     if (pair.destination == nullptr || IsDirectory(pair.source) == IsDirectory(pair.destination)) {
       return VisitCopiedEntry(pair);
     }
@@ -54,7 +57,8 @@ class TransferPlanner final : public TreePairVisitor {
     }
   }
 
-  bool HasSourceEntries() const { return has_source_entries_; }
+  bool HasSourceFiles() const { return has_source_files_; }
+  uint64_t GetDestinationFileCount() const { return destination_file_count_; }
   TransferPlan TakePlan() { return std::move(plan_); }
 
  private:
@@ -168,7 +172,8 @@ class TransferPlanner final : public TreePairVisitor {
   const mode_t file_mode_mask_;
   TransferPlan plan_;
   std::vector<Ancestor> ancestors_;
-  bool has_source_entries_ = false;
+  bool has_source_files_ = false;
+  uint64_t destination_file_count_ = 0;
 };
 
 }  // namespace
@@ -176,8 +181,10 @@ class TransferPlanner final : public TreePairVisitor {
 absl::StatusOr<TransferPlan> PlanTransfer(const TreeReader& source, const TreeReader& destination,
                                           const TreeTransferOptions& options,
                                           mode_t file_mode_mask) {
-  ASSIGN_OR_RETURN(ExclusionFilter filter,
-                   ExclusionFilter::ParsePatterns(options.excluded_patterns));
+  ASSIGN_OR_RETURN(
+      ExclusionFilter filter,
+      ExclusionFilter::ParsePatterns(options.excluded_patterns,
+                                     {source.GetFullPath(""), destination.GetFullPath("")}));
   ASSIGN_OR_RETURN(TreeEntry source_root, source.GetRoot());
   if (!IsDirectory(&source_root)) {
     return absl::FailedPreconditionError(source.GetFullPath("") + " is not a directory");
@@ -199,12 +206,14 @@ absl::StatusOr<TransferPlan> PlanTransfer(const TreeReader& source, const TreeRe
   const TreeComparison comparison = {source, destination, std::move(filter), options.stop_token};
   RETURN_IF_ERROR(comparison.VisitTrees(roots, planner));
   TransferPlan plan = planner.TakePlan();
-  // A mount point without its file system is an empty directory too.
-  if (!planner.HasSourceEntries() && !plan.late_deletions.empty()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "the source %s is empty, so everything in %s would be deleted; nothing was changed",
-        source.GetFullPath(""), destination.GetFullPath("")));
-  }
+  const uint64_t deleted_file_count =
+      std::ranges::count(plan.early_deletions, false, &PlannedDeletion::is_directory) +
+      std::ranges::count(plan.late_deletions, false, &PlannedDeletion::is_directory);
+  RETURN_IF_ERROR(CheckMassDeletion({.source_path = source.GetFullPath(""),
+                                     .destination_path = destination.GetFullPath(""),
+                                     .has_source_files = planner.HasSourceFiles(),
+                                     .destination_file_count = planner.GetDestinationFileCount(),
+                                     .displaced_file_count = deleted_file_count}));
   for (const PlannedCopy& copy : plan.copies) plan.total_bytes += copy.transferred_bytes;
   return plan;
 }

@@ -1,0 +1,26 @@
+#include "client/tree/mass_deletion.h"
+
+#include <absl/strings/str_format.h>
+
+namespace rackfs {
+
+absl::Status CheckMassDeletion(const PlannedDisplacement& displacement) {
+  if (displacement.source_record == SourceRecord::kSameSource ||
+      2 * displacement.displaced_file_count <= displacement.destination_file_count) {
+    return absl::OkStatus();
+  }
+  if (displacement.source_record == SourceRecord::kOtherSource) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is a mirror of another directory than %s, and %d of its %d files would be replaced or "
+        "deleted; nothing was changed. --overwrite moves them to the trash",
+        displacement.destination_path, displacement.source_path, displacement.displaced_file_count,
+        displacement.destination_file_count));
+  }
+  if (displacement.has_source_files) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the source %s is empty or has only directories, so %d files in %s would be deleted; nothing "
+      "was changed",
+      displacement.source_path, displacement.displaced_file_count, displacement.destination_path));
+}
+
+}  // namespace rackfs
