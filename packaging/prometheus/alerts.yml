@@ -37,12 +37,24 @@ groups:
       - alert: RackfsChunksInOneRack
         expr: |
           max by (job) ((rackfs_cluster_single_replica_chunks > 0
-              or rackfs_cluster_assured_racks == 1)
+              or (rackfs_cluster_assured_racks == 1
+                  unless rackfs_cluster_tolerated_server_failures >= 2))
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: One more failure can lose data. Stop all maintenance.
+
+      # A cold stripe can be in this state during the restart of one rack.
+      - alert: RackfsFailureDomainAtRisk
+        expr: |
+          max by (job) ((rackfs_cluster_tolerated_rack_failures == 0
+              or rackfs_cluster_cold_crowded_stripes > 0)
+            and on (job, instance) rackfs_paxos_is_leader == 1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some data does not survive the loss of a rack, or cold stripes are crowded.
 
       - alert: RackfsChunksUnderReplicated
         expr: |

@@ -47,10 +47,13 @@ std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& statu
                         FormatDetail("dead", FormatServerNames(status, "dead")),
                         FormatDetail("failed or unhealthy", FormatFaultyDiskNames(status)));
   }
+  const proto::ClusterStatus::FailureTolerance tolerance = GetFailureTolerance(status);
+  if (!tolerance.is_checked()) return "the leader has not checked the cold stripes yet";
   if (const uint64_t count = status.cold().crowded_stripes(); count > 0) {
     return absl::StrCat("found ", FormatCount(count, "cold stripe"),
                         " with too many members on one server, rack or zone");
   }
+  if (tolerance.racks() == 0) return "some data does not survive the loss of a rack";
   const std::string down_racks =
       FormatRackNames(status, [](const Rack& rack) { return rack.chunkservers().live() == 0; });
   if (!down_racks.empty()) return "start or drain the racks without a live server: " + down_racks;
@@ -65,8 +68,16 @@ std::optional<std::string> FindRestartObstacle(const proto::ClusterStatus& statu
   if (allows_write_outage) return std::nullopt;
   const std::string outage = "a restart would stop writes (--allow-write-outage accepts that): ";
   if (!kStandardRedundancy.HasSpareRack(status.writable_racks())) return outage + writable_racks;
-  if (CountToleratedMasterFailures(status) == 0) {
-    return outage + "found " + FormatCount(status.masters_size(), "master");
+  const std::string essential_racks = FormatRackNames(status, [&](const Rack& rack) {
+    return !AcceptsWritesWithout(status, [&](const Rack& other) { return &other == &rack; });
+  });
+  if (!essential_racks.empty()) {
+    return absl::StrCat(outage, "only one zone is writable without ", essential_racks, "; ",
+                        writable_racks);
+  }
+  if (const proto::ClusterStatus::Master* master = FindMasterInEssentialRack(status)) {
+    return absl::StrCat(outage, "found ", FormatCount(status.masters_size(), "master"),
+                        ", which have no majority without the rack of ", master->name());
   }
   return std::nullopt;
 }

@@ -33,6 +33,40 @@ TEST(RestartSafetyTest, RequiresAFourthWritableRack) {
   EXPECT_EQ(FindRestartObstacle(status, /*allows_write_outage=*/true), std::nullopt);
 }
 
+TEST(RestartSafetyTest, RequiresAMajorityOfMastersOutsideEachRack) {
+  proto::ClusterStatus status = BuildHealthyStatus(4);
+  status.mutable_masters(1)->set_rack("rack1");
+  EXPECT_EQ(FindRestartObstacle(status, /*allows_write_outage=*/false), std::nullopt);
+  status.mutable_masters(2)->set_rack("rack1");
+  EXPECT_THAT(FindRestartObstacle(status, /*allows_write_outage=*/false),
+              Optional(HasSubstr("no majority")));
+}
+
+TEST(RestartSafetyTest, RequiresTwoWritableZonesWithoutEachRack) {
+  proto::ClusterStatus status = BuildHealthyStatus(5);
+  for (int index = 0; const char* zone : {"a", "a", "a", "b", "c"}) {
+    status.mutable_racks(index++)->set_zone(zone);
+  }
+  EXPECT_EQ(FindRestartObstacle(status, /*allows_write_outage=*/false), std::nullopt);
+  status.set_writable_racks(4);
+  status.mutable_racks(4)->set_is_writable(false);
+  EXPECT_THAT(FindRestartObstacle(status, /*allows_write_outage=*/false),
+              Optional(HasSubstr("only one zone is writable without rack3")));
+}
+
+TEST(RestartSafetyTest, RequiresColdStripesThatAreKnownToSurviveARack) {
+  proto::ClusterStatus status = BuildHealthyStatus(5);
+  status.mutable_cold()->set_stripes(1);
+  status.mutable_failure_tolerance();
+  EXPECT_THAT(FindRestartObstacle(status, /*allows_write_outage=*/true),
+              Optional(HasSubstr("not checked")));
+  status.mutable_failure_tolerance()->set_is_checked(true);
+  EXPECT_THAT(FindRestartObstacle(status, /*allows_write_outage=*/true),
+              Optional(HasSubstr("does not survive")));
+  status.mutable_failure_tolerance()->set_racks(1);
+  EXPECT_EQ(FindRestartObstacle(status, /*allows_write_outage=*/true), std::nullopt);
+}
+
 TEST(RestartSafetyTest, RepairedRackIsAnObstacleUntilItIsDrained) {
   proto::ClusterStatus status = BuildHealthyStatus(5);
   status.set_writable_racks(4);

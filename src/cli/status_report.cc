@@ -1,6 +1,7 @@
 #include "cli/status_report.h"
 
 #include <algorithm>
+#include <set>
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -164,16 +165,133 @@ std::string FormatScrub(const proto::ClusterStatus::Scrub& scrub) {
 }
 
 std::string FormatTeamLoad(const proto::ClusterStatus::TeamLoad& team) {
-  return absl::StrFormat("%s: %.0f requests/s, read %s, write %s", team.name(),
+  return absl::StrFormat("%s: %.0f requests/s, requested reads %s, writes %s", team.name(),
                          team.requests_per_second(),
                          FormatRate(team.requested_read_bytes_per_second()),
                          FormatRate(team.committed_bytes_per_second()));
 }
 
-// Every cold code survives a rack, but only while its stripes are complete and spread.
-uint32_t CountToleratedColdRackFailures(const proto::ColdStatus& cold) {
-  if (cold.stripes() == 0) return UINT32_MAX;
-  return cold.has_min_margin() || cold.crowded_stripes() > 0 ? 0 : 1;
+std::string FormatBackup(const proto::ClusterStatus& status) {
+  if (!status.has_backup_age_seconds()) {
+    return "NONE: no file survives the loss of all masters. Run `rackfs master-state backup`";
+  }
+  return "the latest of the masters is " + FormatSeconds(status.backup_age_seconds()) + " old";
+}
+
+std::string FormatZones(const proto::ClusterStatus& status) {
+  if (status.is_spread_over_zones()) {
+    return "every chunk is in as many zones as are writable, up to three, and survives an outage";
+  }
+  const proto::ClusterStatus::FailureTolerance tolerance = GetFailureTolerance(status);
+  return tolerance.has_zones() && tolerance.zones() == 0
+             ? "SOME DATA DOES NOT SURVIVE THE LOSS OF A ZONE; it moves when another zone has room"
+             : "replicas are being checked and moved; some may still share a zone";
+}
+
+// Returns the zones whose outage would stop the writes, in a cluster that is meant to survive one.
+std::vector<std::string> ListEssentialZones(const proto::ClusterStatus& status) {
+  using Rack = proto::ClusterStatus::Rack;
+  std::set<std::string> zones;
+  for (const Rack& rack : status.racks()) {
+    if (!rack.zone().empty() && !rack.is_draining()) zones.insert(rack.zone());
+  }
+  if (!RedundancyPolicy::CanTolerateZoneOutage(zones.size()) ||
+      !AcceptsWritesWithout(status, [](const Rack&) { return false; })) {
+    return {};
+  }
+  std::erase_if(zones, [&](const std::string& zone) {
+    return AcceptsWritesWithout(status, [&](const Rack& rack) { return rack.zone() == zone; });
+  });
+  return {zones.begin(), zones.end()};
+}
+
+std::string FormatTolerance(const proto::ClusterStatus::FailureTolerance& tolerance,
+                            bool is_degraded) {
+  if (tolerance.servers() == 0) return "One more failure can lose data.";
+  const auto format_failures = [&](uint32_t count, const char* domain) {
+    return absl::StrCat(
+        is_degraded ? "" : "any ",
+        FormatCount(count, absl::StrCat(is_degraded ? "more " : "", domain, " failure")));
+  };
+  const std::string servers = format_failures(tolerance.servers(), "server");
+  if (tolerance.racks() == 0) return "It survives " + servers + ", but not the loss of a rack.";
+  return absl::StrCat("It survives ", format_failures(tolerance.racks(), "rack"),
+                      tolerance.servers() > tolerance.racks() ? " or " + servers : "", ".");
+}
+
+struct SafetyAssessment {
+  // The value of safety.level in JSON.
+  const char* level;
+  std::string headline;
+};
+
+// The known faults come before what is not checked.
+SafetyAssessment AssessSafety(const proto::ClusterStatus& status) {
+  if (status.is_awaiting_server_quorum()) {
+    return {"not_checked",
+            "DATA IS NOT CHECKED: the masters do not know yet whether their state is the latest."};
+  }
+  if (!status.freeze_reason().empty()) {
+    return {"not_checked",
+            "DATA IS NOT CHECKED: frozen masters do not know what the disks hold. Run `rackfs "
+            "fsck`."};
+  }
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  if (chunks.recoverable() > 0 && chunks.unavailable() == 0) {
+    return {"at_risk",
+            absl::StrFormat(
+                "DATA IS AT RISK: only parity holds %s. Reads decode them until they are rebuilt.",
+                FormatCount(chunks.recoverable(), "chunk"))};
+  }
+  if (CountKnownMissingRacks(chunks) == kStandardRedundancy.GetCopyCount()) {
+    return {"unavailable",
+            absl::StrFormat(
+                "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
+                FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"))};
+  }
+  if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
+    return {"at_risk",
+            absl::StrFormat("DATA MAY BE %s: several racks have faulty or unchecked disks, and "
+                            "their chunks are still being counted.",
+                            CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK")};
+  }
+  if (chunks.single_replica() > 0) {
+    return {
+        "at_risk",
+        absl::StrFormat("DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
+                        FormatCount(chunks.single_replica(), "chunk"))};
+  }
+  const proto::ClusterStatus::FailureTolerance tolerance = GetFailureTolerance(status);
+  if (!tolerance.is_checked()) {
+    return {"not_checked", "DATA IS NOT CHECKED: the leader is still examining the cold stripes."};
+  }
+  const bool is_degraded = chunks.under_replicated() > 0;
+  const std::string failures = FormatTolerance(tolerance, is_degraded);
+  const proto::ColdStatus& cold = status.cold();
+  if (cold.crowded_stripes() > 0) {
+    return {"at_risk",
+            absl::StrFormat(
+                "DATA MAY BE AT RISK: too many members share a server, rack or zone in %s. %s",
+                FormatCount(cold.crowded_stripes(), "cold stripe"), failures)};
+  }
+  if (is_degraded) {
+    const bool is_at_risk =
+        tolerance.servers() == 0 ||
+        (cold.stripes() > 0 && cold.has_min_margin() && cold.min_margin() < kMinSafeMargin);
+    return {is_at_risk ? "at_risk" : "degraded",
+            absl::StrFormat("%s: %s %s. %s",
+                            is_at_risk ? "DATA IS AT RISK" : "Data is safe but degraded",
+                            cold.stripes() > 0 ? "repair is needed for" : "only two racks hold",
+                            FormatCount(chunks.under_replicated(), "chunk"), failures)};
+  }
+  if (tolerance.racks() == 0) {
+    return {"at_risk", "DATA IS AT RISK: some chunks lack copies in other racks. " + failures};
+  }
+  return {"safe", absl::StrCat("Data is safe: ",
+                               cold.stripes() > 0
+                                   ? "every chunk is in three racks or in a complete cold stripe. "
+                                   : "every chunk is in three racks. ",
+                               failures)};
 }
 
 Json ConvertMessageToJson(const Message& message);
@@ -252,59 +370,7 @@ std::string FormatFaultyDiskNames(const proto::ClusterStatus& status) {
 }
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
-  if (status.is_awaiting_server_quorum()) {
-    return "DATA IS NOT CHECKED: the masters do not know yet whether their state is the latest.";
-  }
-  if (!status.freeze_reason().empty()) {
-    return "DATA IS NOT CHECKED: frozen masters do not know what the disks hold. Run `rackfs "
-           "fsck`.";
-  }
-  const proto::ClusterStatus::Chunks& chunks = status.chunks();
-  if (chunks.recoverable() > 0 && chunks.unavailable() == 0) {
-    return absl::StrFormat(
-        "DATA IS AT RISK: only parity holds %s. Reads decode them until they are rebuilt.",
-        FormatCount(chunks.recoverable(), "chunk"));
-  }
-  if (CountKnownMissingRacks(chunks) == kStandardRedundancy.GetCopyCount()) {
-    return absl::StrFormat(
-        "DATA IS UNAVAILABLE: no good replica on a live server for %s. Run `rackfs fsck`.",
-        FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"));
-  }
-  if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
-    return absl::StrFormat(
-        "DATA MAY BE %s: several racks have faulty or unchecked disks, and their chunks are still "
-        "being counted.",
-        CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK");
-  }
-  if (chunks.single_replica() > 0) {
-    return absl::StrFormat(
-        "DATA IS AT RISK: only one rack holds %s. One more failure can lose data.",
-        FormatCount(chunks.single_replica(), "chunk"));
-  }
-  if (status.cold().crowded_stripes() > 0) {
-    return absl::StrFormat(
-        "DATA MAY BE AT RISK: too many members share a server, rack or zone in %s.",
-        FormatCount(status.cold().crowded_stripes(), "cold stripe"));
-  }
-  if (const int margin = status.cold().min_margin();
-      status.cold().stripes() > 0 && status.cold().has_min_margin()) {
-    return absl::StrFormat(
-        "%s: repair is needed for %s. The weakest stripe can lose %s.",
-        margin >= kMinSafeMargin ? "Data is safe but degraded" : "DATA IS AT RISK",
-        FormatCount(chunks.under_replicated(), "chunk"),
-        FormatCount(std::max(margin, 0), "more member"));
-  }
-  if (chunks.under_replicated() > 0) {
-    return absl::StrFormat(
-        "Data is safe but degraded: only two racks hold %s. It survives 1 more "
-        "rack failure.",
-        FormatCount(chunks.under_replicated(), "chunk"));
-  }
-  if (status.cold().stripes() > 0) {
-    return "Data is safe: standard chunks are in three racks and survive any 2 rack failures. Cold "
-           "chunks survive a rack and 2 more servers.";
-  }
-  return "Data is safe: every chunk is in three racks. It survives any 2 rack failures.";
+  return AssessSafety(status).headline;
 }
 
 std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) {
@@ -325,6 +391,14 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
   }
   if (status.has_too_few_zones()) {
     warnings.emplace_back("WRITES ARE REFUSED: they need 2 writable zones.");
+  }
+  if (const auto& zones = status.repair().down_zones(); !zones.empty()) {
+    warnings.push_back("Zones that are down: " + FormatNames({zones.begin(), zones.end()}) + ".");
+  }
+  if (std::vector<std::string> zones = ListEssentialZones(status); !zones.empty()) {
+    warnings.push_back(absl::StrCat(
+        "The outage of one of these zones would stop writes: ", FormatNames(std::move(zones)),
+        ". They need 3 writable racks in 2 other zones."));
   }
   if (const std::string names = FormatNonvotingMasterNames(status); !names.empty()) {
     warnings.push_back(absl::StrCat(
@@ -385,14 +459,16 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   }
   if (status.has_cold()) {
     add_line("Cold", FormatColdCoverage(status.cold()));
-    if (const std::string text = FormatColdProgress(status.cold()); !text.empty())
-      add_line("", text);
+    if (const std::string text = FormatColdProgress(status); !text.empty()) add_line("", text);
+    if (status.cold().stripes() > 0 && status.cold().has_min_margin()) {
+      const int margin = status.cold().min_margin();
+      add_line("", margin < 0 ? "the weakest stripe lacks more members than it can rebuild"
+                              : absl::StrCat("the weakest stripe can lose ",
+                                             FormatCount(margin, "more member"),
+                                             "; decoded reads need one to spare"));
+    }
   }
-  if (status.has_is_spread_over_zones()) {
-    add_line("Zones", status.is_spread_over_zones()
-                          ? "every chunk is in as many zones as are writable, up to three"
-                          : "replicas are being checked and moved; some may still share a zone");
-  }
+  if (status.has_is_spread_over_zones()) add_line("Zones", FormatZones(status));
   add_line("Repair", FormatRepair(status));
   add_line("Scrub", FormatScrub(status.scrub()));
   for (int index = 0; index < status.blocked_deletions_size(); ++index) {
@@ -401,6 +477,7 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
              absl::StrCat(FormatCount(blocked.replicas(), "unused replica"), " kept ",
                           blocked.description()));
   }
+  add_line("Backup", FormatBackup(status));
   add_line("Background", FormatBackgroundPolicy(status.background_policy()));
   add_line("Capacity", FormatCapacity(status));
   add_line("Clients", absl::StrFormat("read %s, write %s over all replicas",
@@ -412,7 +489,8 @@ std::vector<std::pair<std::string, std::string>> ListStatusDetails(
   return lines;
 }
 
-std::string FormatColdProgress(const proto::ColdStatus& cold) {
+std::string FormatColdProgress(const proto::ClusterStatus& status) {
+  const proto::ColdStatus& cold = status.cold();
   std::vector<std::string> parts;
   const auto add_part = [&](uint64_t byte_count, const char* action, const std::string& reason) {
     if (byte_count == 0) return;
@@ -423,8 +501,8 @@ std::string FormatColdProgress(const proto::ColdStatus& cold) {
   add_part(cold.bytes_to_reduce(), "reduce to one copy", cold.reduction_wait_reason());
   add_part(cold.bytes_to_restore(), "restore to three copies", cold.restoration_wait_reason());
   if (cold.crowded_stripes() > 0) {
-    parts.push_back(FormatCount(cold.crowded_stripes(), "stripe") + " to spread" +
-                    (cold.stripes_to_spread() == 0 ? " (no server has room)" : ""));
+    parts.push_back(FormatCount(cold.crowded_stripes(), "stripe") +
+                    (GetFailureTolerance(status).is_checked() ? " to spread" : " to check"));
   }
   if (cold.stripes_to_replace() > 0)
     parts.push_back(FormatCount(cold.stripes_to_replace(), "stripe") + " to replace");
@@ -442,19 +520,21 @@ std::vector<std::string> FormatStatus(const proto::ClusterStatus& status) {
 }
 
 Json ConvertStatusToJson(const proto::ClusterStatus& status) {
-  const uint32_t rack_count = !status.freeze_reason().empty() || status.is_awaiting_server_quorum()
-                                  ? 0
-                                  : CountAssuredRacks(status.chunks());
-  const bool is_decodable = status.chunks().recoverable() > 0 &&
-                            status.chunks().unavailable() == 0 && status.freeze_reason().empty() &&
-                            !status.is_awaiting_server_quorum();
+  const proto::ClusterStatus::FailureTolerance tolerance = GetFailureTolerance(status);
+  const proto::ClusterStatus::Chunks& chunks = status.chunks();
+  const bool is_readable =
+      status.freeze_reason().empty() && !status.is_awaiting_server_quorum() &&
+      (CountAssuredRacks(chunks) > 0 || (chunks.recoverable() > 0 && chunks.unavailable() == 0));
   Json report = {
       {"safety",
-       {{"is_all_data_readable", rack_count > 0 || is_decodable},
-        {"tolerated_rack_failures",
-         std::min(std::max(rack_count, 1U) - 1, CountToleratedColdRackFailures(status.cold()))},
+       {{"level", AssessSafety(status).level},
+        {"is_all_data_readable", is_readable},
+        {"tolerated_server_failures", tolerance.servers()},
+        {"tolerated_rack_failures", tolerance.racks()},
+        {"tolerated_zone_failures", tolerance.has_zones() ? Json(tolerance.zones()) : Json()},
         {"tolerated_master_failures", CountToleratedMasterFailures(status)}}}};
   report.update(ConvertMessageToJson(status));
+  report.erase("failure_tolerance");
   report["background_policy"] = ConvertMessageToJson(FillDefaultRates(status.background_policy()));
   return report;
 }

@@ -36,6 +36,6 @@ Json ConvertStatusToJson(const proto::ClusterStatus& status);
 std::string FormatBackgroundPolicy(const proto::BackgroundPolicy& policy);
 
 // Describes the conversions that are under way. The result is empty if there are none.
-std::string FormatColdProgress(const proto::ColdStatus& cold);
+std::string FormatColdProgress(const proto::ClusterStatus& status);
 
 }  // namespace rackfs

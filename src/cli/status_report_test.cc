@@ -33,6 +33,46 @@ TEST(StatusReportTest, UnavailableAndUncountedChunksAreNotSafe) {
   EXPECT_THAT(FormatSafety(status), HasSubstr("IS UNAVAILABLE"));
 }
 
+proto::ClusterStatus ParseStatus(const std::string& text) {
+  proto::ClusterStatus status;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &status));
+  return status;
+}
+
+TEST(StatusReportTest, FirstLineStatesTheWeakestDataOfBothClasses) {
+  const proto::ClusterStatus status = ParseStatus(R"(
+      chunks { under_replicated: 2 } cold { stripes: 1 min_margin: 7 }
+      failure_tolerance { is_checked: true servers: 1 racks: 1 })");
+  EXPECT_THAT(FormatSafety(status), testing::EndsWith("It survives 1 more rack failure."));
+  EXPECT_EQ(ConvertStatusToJson(status).at("safety").at("level"), "degraded");
+}
+
+TEST(StatusReportTest, UnexaminedColdStripesAssureNothing) {
+  // The second status is from release 0.4.0.
+  for (const char* text :
+       {"cold { stripes: 1 scan_age_ms: 1 } failure_tolerance {}", "cold { stripes: 1 }"}) {
+    EXPECT_THAT(FormatSafety(ParseStatus(text)), HasSubstr("NOT CHECKED"));
+    EXPECT_EQ(ConvertStatusToJson(ParseStatus(text)).at("safety").at("tolerated_rack_failures"), 0);
+  }
+}
+
+TEST(StatusReportTest, MentionsAMissingBackup) {
+  EXPECT_THAT(FormatStatus({}), testing::Contains(testing::StartsWith("Backup        NONE")));
+  EXPECT_THAT(FormatStatus(ParseStatus("backup_age_seconds: 5")),
+              testing::Contains(HasSubstr("5s old")));
+}
+
+TEST(StatusReportTest, WarnsOfZonesThatWritesNeed) {
+  proto::ClusterStatus status = ParseStatus(R"(
+      writable_racks: 5
+      racks { name: "1" zone: "a" is_writable: true } racks { name: "2" zone: "a" is_writable: true }
+      racks { name: "3" zone: "b" is_writable: true } racks { name: "4" zone: "b" is_writable: true }
+      racks { name: "5" zone: "c" is_writable: true })");
+  EXPECT_THAT(ListStatusWarnings(status), testing::IsEmpty());
+  status.mutable_racks(4)->set_is_writable(false);
+  EXPECT_THAT(ListStatusWarnings(status), testing::ElementsAre(HasSubstr("stop writes: a, b.")));
+}
+
 TEST(StatusReportTest, UnconfirmedMastersAssureNothing) {
   proto::ClusterStatus status;
   status.set_is_awaiting_server_quorum(true);

@@ -8,6 +8,8 @@
 
 namespace rackfs {
 
+struct StripeChecks;
+
 Future<absl::StatusOr<proto::ClusterStatus>> GetClusterStatus(
     Client& client, proto::GetClusterStatusRequest request);
 Future<absl::StatusOr<proto::DrainResponse>> DrainTarget(Client& client,
@@ -24,9 +26,10 @@ Future<absl::StatusOr<proto::QueryResponse>> QueryDirectory(Client& client,
                                                             proto::ListDirectory listing);
 
 // Like Client::CheckFile(), but after an error `check` has the findings of the ranges that were
-// verified. `check` must outlive the operation. Needs no particular key.
+// verified. With `verify_data` and the administrator's key, it also reads the parity of the file's
+// stripes, unless `stripe_checks` has them. Both references must outlive the operation.
 Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,
-                                   FileCheck& check);
+                                   FileCheck& check, StripeChecks& stripe_checks);
 
 // Returns the members that a master last reported, or the configured ones. Needs no particular key,
 // and does not block.

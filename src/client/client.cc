@@ -300,9 +300,10 @@ Future<absl::StatusOr<proto::QueryResponse>> QueryDirectory(Client& client,
 }
 
 Future<absl::Status> FillFileCheck(Client& client, FileReference file, CheckOptions options,
-                                   FileCheck& check) {
+                                   FileCheck& check, StripeChecks& stripe_checks) {
   ClientLoop& loop = ClientLoop::FromClient(client);
-  return loop.StartOperation(loop.GetCore().FillFileCheck(std::move(file), options, check));
+  return loop.StartOperation(
+      loop.GetCore().FillFileCheck(std::move(file), options, check, &stripe_checks));
 }
 
 std::vector<std::string> GetMasterAddresses(Client& client) {

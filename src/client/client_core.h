@@ -24,6 +24,8 @@
 
 namespace rackfs {
 
+struct StripeChecks;
+
 struct ClientContext;
 class DelegationHolder;
 class FetchWorkers;
@@ -157,7 +159,8 @@ class ClientCore {
   Task<absl::StatusOr<FileLayout>> LocateFile(FileReference file, FileRange range = {});
   Task<absl::StatusOr<FileCheck>> CheckFile(FileReference file, CheckOptions options = {});
   // See administration.h.
-  Task<absl::Status> FillFileCheck(FileReference file, CheckOptions options, FileCheck& check);
+  Task<absl::Status> FillFileCheck(FileReference file, CheckOptions options, FileCheck& check,
+                                   StripeChecks* stripe_checks = nullptr);
 
   Task<absl::StatusOr<AccessKey>> CreateTeam(std::string name);
   Task<absl::Status> RemoveTeam(std::string name);

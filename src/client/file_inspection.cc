@@ -1,6 +1,7 @@
 // The operations of ClientCore that examine a file without transferring its data.
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 
@@ -8,6 +9,7 @@
 #include "client/posix_attributes.h"
 #include "client/proto_conversion.h"
 #include "client/read/extent_reader.h"
+#include "client/stripe_checks.h"
 #include "common/crc32c.h"
 #include "metadata/cluster/redundancy_policy.h"
 #include "protocol/block_checksums.h"
@@ -21,6 +23,7 @@ constexpr size_t kBatchSize = 16;
 // Bounds the disk time of one CheckRange request.
 constexpr uint64_t kMaxVerifiedBytes = 32 * kMiB;
 constexpr int kMaxVerificationAttemptCount = 3;
+constexpr Duration kStripeCheckPollInterval = 10ms;
 
 // A range of a file that lies within `extent`.
 struct ExtentPart {
@@ -34,6 +37,10 @@ struct PartCheck {
   // Set if a problem is only that a replica without a known fault has not answered. The cause can
   // then be the client, its link or the load.
   absl::Status missing_answer;
+  // The disks that have answered with an error, as they do after their replica has moved.
+  std::vector<DiskId> refusing_disk_ids;
+  // A verification has found no intact replica of a parity or vacant member of the part's stripe.
+  bool has_degraded_stripe = false;
 };
 
 // Returns the next parts, of at most `max_length` bytes each, and advances `offset` past them.
@@ -131,8 +138,10 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
         replica.state == "unhealthy" || part.extent->replicas(replica_index).is_suspect();
     ReplicaProblem problem = make_problem(part.range, std::string(error.message()));
     problem.is_unreachable = is_transient;
-    co_return PartCheck{{std::move(problem)},
-                        is_transient && !has_known_fault ? error : absl::OkStatus()};
+    PartCheck check = {{std::move(problem)}};
+    if (is_transient && !has_known_fault) check.missing_answer = error;
+    if (!is_transient) check.refusing_disk_ids.push_back(replica.disk_id);
+    co_return check;
   }
   context.verification_time = context.runtime.GetTime();
   std::vector<ReplicaProblem> problems;
@@ -154,6 +163,7 @@ Task<PartCheck> VerifyReplica(ClientContext& context, ExtentPart part, size_t re
 
 void MergePartCheck(const PartCheck& found, PartCheck& check) {
   check.problems.insert(check.problems.end(), found.problems.begin(), found.problems.end());
+  std::ranges::copy(found.refusing_disk_ids, std::back_inserter(check.refusing_disk_ids));
   if (!found.missing_answer.ok() && !IsOverloaded(check.missing_answer)) {
     check.missing_answer = found.missing_answer;
   }
@@ -181,9 +191,9 @@ Task<PartCheck> CheckReplicas(ClientContext& context, ExtentPart part, bool veri
 }
 
 // Adds the ranges of `part` whose intact replicas are in too few racks to `check`.
-void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& problems,
-                    FileCheck& check) {
+void ClassifyRanges(const ExtentPart& part, const PartCheck& result, FileCheck& check) {
   if (part.extent->extent().chunk_id() == 0) return;
+  const std::vector<ReplicaProblem>& problems = result.problems;
   std::set<uint64_t> boundaries = {part.range.offset + part.range.length};
   for (const ReplicaProblem& problem : problems) {
     boundaries.insert({problem.range.offset, problem.range.offset + problem.range.length});
@@ -197,8 +207,9 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
   // The masters examine the cold stripe of a good replica only if another member is absent.
   const bool is_stripe_degraded =
       (part.extent->is_single_copy() || part.extent->replicas_size() < int{kReplicaCount}) &&
-      part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_NONE &&
-      part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNEXAMINED;
+      (result.has_degraded_stripe ||
+       (part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_NONE &&
+        part.extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNEXAMINED));
   uint64_t start = part.range.offset;
   for (const uint64_t end : boundaries) {
     std::set<std::string> racks;
@@ -228,9 +239,9 @@ void ClassifyRanges(const ExtentPart& part, const std::vector<ReplicaProblem>& p
   }
 }
 
-bool HasUnreadableRange(const ExtentPart& part, const std::vector<ReplicaProblem>& problems) {
+bool HasUnreadableRange(const ExtentPart& part, const PartCheck& result) {
   FileCheck check;
-  ClassifyRanges(part, problems, check);
+  ClassifyRanges(part, result, check);
   return !check.lost_ranges.empty() || !check.unavailable_ranges.empty();
 }
 
@@ -248,11 +259,11 @@ bool CanParitySupply(const proto::LocatedExtent& extent) {
 Task<PartCheck> FindProblems(ClientContext& context, ExtentPart part, bool verify_data) {
   PartCheck result =
       co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/false);
-  if (HasReplicaInState(part, "suspect") && HasUnreadableRange(part, result.problems)) {
+  if (HasReplicaInState(part, "suspect") && HasUnreadableRange(part, result)) {
     result = co_await CheckReplicas(context, part, verify_data, /*asks_suspect_replicas=*/true);
   }
   if (verify_data || !HasReplicaInState(part, "damaged") || CanParitySupply(*part.extent) ||
-      !HasUnreadableRange(part, result.problems)) {
+      !HasUnreadableRange(part, result)) {
     co_return result;
   }
   result = {};
@@ -273,10 +284,38 @@ absl::Status CheckIsReportable(const std::vector<ExtentPart>& parts,
   for (size_t index = 0; index < parts.size(); ++index) {
     const absl::Status& error = results[index].missing_answer;
     if (error.ok()) continue;
-    if (IsOverloaded(error) || HasUnreadableRange(parts[index], results[index].problems))
-      return error;
+    if (IsOverloaded(error) || HasUnreadableRange(parts[index], results[index])) return error;
   }
   return absl::OkStatus();
+}
+
+// True if `extent`, which was looked up after `result`, no longer lists a disk that has refused.
+bool HasMovedReplica(const PartCheck& result, const proto::LocatedExtent& extent) {
+  return std::ranges::any_of(result.refusing_disk_ids, [&](DiskId disk_id) {
+    return std::ranges::count(extent.replicas(), disk_id, &proto::ReplicaLocation::disk_id) == 0;
+  });
+}
+
+// True if a refusal in `results` may be due to a move, a compaction or a rewrite since the lookup
+// of `parts`. The arguments must outlive the task.
+Task<absl::StatusOr<bool>> HasStaleLocation(ExtentCache& extents,
+                                            const std::vector<ExtentPart>& parts,
+                                            const std::vector<PartCheck>& results) {
+  const uint64_t end = parts.back().range.offset + parts.back().range.length;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (results[index].refusing_disk_ids.empty()) continue;
+    const ExtentPart& part = parts[index];
+    extents.InvalidateExtent(part.extent);
+    const absl::StatusOr<ExtentPointer> extent =
+        co_await extents.ResolveExtent(part.range.offset, end, {.is_continuation = true});
+    if (GetReason(extent.status()) == ErrorReason::kFileChanged) co_return true;
+    CO_RETURN_IF_ERROR(extent.status());
+    if ((*extent)->extent().chunk_id() != part.extent->extent().chunk_id() ||
+        HasMovedReplica(results[index], **extent)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 // Extends a recent problem if `problem` continues it.
@@ -291,6 +330,89 @@ void AppendProblem(const ReplicaProblem& problem, std::vector<ReplicaProblem>& p
     }
   }
   problems.push_back(problem);
+}
+
+// Returns the parts, from `offset` on, of the members of a stripe that no file uses. Their ranges
+// are offsets in their chunks.
+Task<absl::StatusOr<std::vector<ExtentPart>>> LocateStripeParts(ClientContext& context,
+                                                                uint64_t stripe_id,
+                                                                uint64_t offset) {
+  proto::QueryRequest request;
+  request.mutable_locate_stripe()->set_stripe_id(stripe_id);
+  CO_ASSIGN_OR_RETURN(proto::QueryResponse response,
+                      co_await context.masters.SendQuery(request, {.is_continuation = true}));
+  std::vector<ExtentPart> parts;
+  for (proto::LocatedExtent& member : *response.mutable_extents()) {
+    const uint64_t length = member.extent().length();
+    if (offset >= length) continue;
+    parts.push_back({std::make_shared<const proto::LocatedExtent>(std::move(member)),
+                     {offset, std::min(kMaxVerifiedBytes, length - offset)}});
+  }
+  co_return parts;
+}
+
+// Reads the parity and vacant members of a stripe. The ranges of the problems are chunk offsets.
+Task<absl::StatusOr<PartCheck>> VerifyStripe(ClientContext& context, uint64_t stripe_id) {
+  PartCheck check;
+  for (uint64_t offset = 0;;) {
+    CO_ASSIGN_OR_RETURN(const auto parts, co_await LocateStripeParts(context, stripe_id, offset));
+    if (parts.empty()) co_return check;
+    std::vector<Task<PartCheck>> tasks;
+    tasks.reserve(parts.size());
+    for (const ExtentPart& part : parts) {
+      tasks.push_back(
+          CheckReplicas(context, part, /*verify_data=*/true, /*asks_suspect_replicas=*/false));
+    }
+    const auto results = co_await WaitForAll(context.runtime, std::move(tasks));
+    PartCheck findings;
+    for (const PartCheck& result : results) MergePartCheck(result, findings);
+    if (IsOverloaded(findings.missing_answer)) co_return findings.missing_answer;
+    if (!findings.refusing_disk_ids.empty()) {
+      CO_ASSIGN_OR_RETURN(const auto current_parts,
+                          co_await LocateStripeParts(context, stripe_id, offset));
+      bool is_stale = current_parts.size() != parts.size();
+      for (size_t index = 0; !is_stale && index < parts.size(); ++index) {
+        is_stale = HasMovedReplica(results[index], *current_parts[index].extent);
+      }
+      if (is_stale) continue;
+    }
+    for (size_t index = 0; index < parts.size(); ++index) {
+      check.has_degraded_stripe |= HasUnreadableRange(parts[index], results[index]);
+    }
+    for (const ReplicaProblem& problem : findings.problems) AppendProblem(problem, check.problems);
+    offset += kMaxVerifiedBytes;
+  }
+}
+
+// Returns true if the stripe of `part` lacks a parity or vacant member. The first check of a stripe
+// adds its problems to `check`. The arguments must outlive the task.
+Task<absl::StatusOr<bool>> CheckStripeOfPart(ClientContext& context, const ExtentPart& part,
+                                             StripeChecks& stripe_checks, FileCheck& check) {
+  using State = StripeChecks::State;
+  if (part.extent->parity_state() == proto::LocatedExtent::PARITY_STATE_NONE) co_return false;
+  const uint64_t stripe_id = part.extent->stripe_id();
+  stripe_checks.has_unverified_stripe |= stripe_id == 0;
+  auto& states = stripe_checks.states_by_stripe_id;
+  while (states.contains(stripe_id) && states[stripe_id] == State::kRunning) {
+    co_await context.runtime.Sleep(kStripeCheckPollInterval);
+  }
+  if (states.contains(stripe_id)) co_return states[stripe_id] == State::kDegraded;
+  if (stripe_checks.has_unverified_stripe) co_return false;
+  states[stripe_id] = State::kRunning;
+  absl::StatusOr<PartCheck> result = co_await VerifyStripe(context, stripe_id);
+  if (!result.ok()) {
+    states.erase(stripe_id);
+    if (!absl::IsPermissionDenied(result.status())) co_return result.status();
+    stripe_checks.has_unverified_stripe = true;
+    co_return false;
+  }
+  states[stripe_id] = result->has_degraded_stripe ? State::kDegraded : State::kIntact;
+  for (ReplicaProblem& problem : result->problems) {
+    problem.range = part.range;
+    problem.description = "member of its stripe: " + problem.description;
+    check.problems.push_back(std::move(problem));
+  }
+  co_return result->has_degraded_stripe;
 }
 
 // Adds `range`, which has no good replica, to a list of `check`: `fallback` unless parity helps.
@@ -327,14 +449,14 @@ Task<> AddPartCheck(ClientContext& context, const ExtentCache& extents, const Ex
   const proto::LocatedExtent::ParityState state = part.extent->parity_state();
   if (state == proto::LocatedExtent::PARITY_STATE_NONE) {
     if (part.extent->extent().chunk_id() != 0) check.bytes_without_parity += part.range.length;
-    ClassifyRanges(part, result.problems, check);
+    ClassifyRanges(part, result, check);
     co_return;
   }
   const bool is_insufficient = state == proto::LocatedExtent::PARITY_STATE_INSUFFICIENT;
   if (is_insufficient || state == proto::LocatedExtent::PARITY_STATE_UNAVAILABLE)
     check.bytes_without_parity += part.range.length;
   FileCheck replica_check;
-  ClassifyRanges(part, result.problems, replica_check);
+  ClassifyRanges(part, result, replica_check);
   for (const FileRange& range : replica_check.under_replicated_ranges)
     AppendRange(range, check.under_replicated_ranges);
   std::map<uint64_t, std::pair<FileRange, std::vector<FileRange>*>> unreadable_ranges;
@@ -351,6 +473,7 @@ Task<> AddPartCheck(ClientContext& context, const ExtentCache& extents, const Ex
       part.range.offset + part.range.length);
   const bool decodes =
       state == proto::LocatedExtent::PARITY_STATE_UNEXAMINED ||
+      part.extent->has_damaged_members() ||
       (verify_data && (state == proto::LocatedExtent::PARITY_STATE_DECODABLE || is_insufficient));
   for (const auto& [offset, entry] : unreadable_ranges) {
     co_await ClassifyByParity(*part.extent, entry.first, decodes ? &reader : nullptr, *entry.second,
@@ -437,7 +560,7 @@ Task<absl::StatusOr<FileCheck>> ClientCore::CheckFile(FileReference file, CheckO
 }
 
 Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions options,
-                                             FileCheck& check) {
+                                             FileCheck& check, StripeChecks* stripe_checks) {
   CO_ASSIGN_OR_RETURN(auto extents, co_await ExtentCache::Open(*context_, file, {},
                                                                /*include_replica_details=*/true));
   check = {.file = extents->GetFileInfo()};
@@ -456,7 +579,12 @@ Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions op
     for (const ExtentPart& part : parts) {
       tasks.push_back(FindProblems(*context_, part, options.verify_data));
     }
-    const auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
+    auto results = co_await WaitForAll(context_->runtime, std::move(tasks));
+    CO_ASSIGN_OR_RETURN(const bool is_stale, co_await HasStaleLocation(*extents, parts, results));
+    if (is_stale) {
+      offset = parts.front().range.offset;
+      continue;
+    }
     const absl::Status error = CheckIsReportable(parts, results);
     const bool is_answered = std::ranges::all_of(
         results, [](const PartCheck& result) { return result.missing_answer.ok(); });
@@ -479,6 +607,11 @@ Task<absl::Status> ClientCore::FillFileCheck(FileReference file, CheckOptions op
     had_reportable_attempt = false;
     deadline.reset();
     for (size_t index = 0; index < parts.size(); ++index) {
+      if (options.verify_data && stripe_checks != nullptr) {
+        CO_ASSIGN_OR_RETURN(
+            results[index].has_degraded_stripe,
+            co_await CheckStripeOfPart(*context_, parts[index], *stripe_checks, check));
+      }
       co_await AddPartCheck(*context_, *extents, parts[index], results[index], options.verify_data,
                             check);
     }

@@ -8,6 +8,7 @@
 #include "cli/commands/replica_report.h"
 #include "cli/exit_status.h"
 #include "client/administration.h"
+#include "client/stripe_checks.h"
 #include "client/tree/parallel_jobs.h"
 #include "common/mutex.h"
 #include "common/status.h"
@@ -119,10 +120,11 @@ class FsckReport {
   }
 
   // Prints the summary, and returns an error if data is lost or unavailable.
-  absl::Status FinishReport(bool is_complete) {
+  absl::Status FinishReport(bool is_complete, bool has_verified_parity) {
     const MutexLock lock(mutex_);
     if (is_json_) {
       PrintJson({{"is_complete", is_complete},
+                 {"is_parity_verified", has_verified_parity},
                  {"checked_files", file_count_},
                  {"checked_bytes", total_bytes_},
                  {"bytes_without_parity", bytes_without_parity_},
@@ -133,8 +135,11 @@ class FsckReport {
                  {"affected_files", affected_files_}});
     } else {
       PrintLine(absl::StrFormat(
-          "Parity: %s recoverable, %s without parity; only the scrub verifies parity chunks",
-          FormatCount(recoverable_count_, "file"), FormatSize(bytes_without_parity_)));
+          "Parity: %s recoverable, %s without parity; %s", FormatCount(recoverable_count_, "file"),
+          FormatSize(bytes_without_parity_),
+          has_verified_parity
+              ? "parity chunks were read"
+              : "parity chunks were not read, which needs --deep and the administrator's key"));
       PrintLine(
           absl::StrFormat("Checked %s (%s): %d under-replicated, %d unavailable, %d with lost data",
                           FormatCount(file_count_, "file"), FormatSize(total_bytes_),
@@ -167,10 +172,10 @@ class FsckReport {
 };
 
 absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
-                       const FileName& name, uint64_t file_id) {
+                       StripeChecks& stripe_checks, const FileName& name, uint64_t file_id) {
   FileCheck check;
   const absl::Status status =
-      FillFileCheck(client, FileReference::FromId(file_id), options, check).Get();
+      FillFileCheck(client, FileReference::FromId(file_id), options, check, stripe_checks).Get();
   // A file can be purged after it was listed.
   if (absl::IsNotFound(status)) return absl::OkStatus();
   if (status.ok() || HasUnreadableRange(check)) report.AddCheck(name, check, status.ok());
@@ -180,6 +185,7 @@ absl::Status CheckFile(Client& client, CheckOptions options, FsckReport& report,
 absl::Status CheckPath(Client& client, const std::string& path, CheckOptions options,
                        bool is_json) {
   FsckReport report(is_json);
+  StripeChecks stripe_checks;
   ParallelJobs jobs(kJobCount, PrintStatusMessage);
   const auto add_check = [&](const FileName& name, uint64_t file_id,
                              std::optional<FileCheck> check) {
@@ -187,8 +193,9 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
       report.AddCheck(name, *std::move(check), /*is_complete=*/true);
       return absl::OkStatus();
     }
-    return jobs.AddJob(
-        [&, name, file_id] { return CheckFile(client, options, report, name, file_id); });
+    return jobs.AddJob([&, name, file_id] {
+      return CheckFile(client, options, report, stripe_checks, name, file_id);
+    });
   };
   const absl::StatusOr<TraversalResult> traversal = VisitStoredFiles(client, path, add_check);
   // The files that could be checked are reported even if others could not.
@@ -201,7 +208,8 @@ absl::Status CheckPath(Client& client, const std::string& path, CheckOptions opt
         "other teams; repeat it with a key of the owner or the administrator",
         path));
   }
-  absl::Status loss = report.FinishReport(omission.ok());
+  absl::Status loss = report.FinishReport(
+      omission.ok(), options.verify_data && !stripe_checks.has_unverified_stripe);
   if (loss.ok()) return omission;
   if (!omission.ok()) PrintError(std::string(omission.message()));
   return loss;
@@ -214,7 +222,7 @@ void AddFsckCommand(Command& root) {
   const auto& path =
       command.AddArgument("PATH", "File or directory, with its trash and uploads (default /)", "/");
   const auto& is_deep =
-      command.AddFlag("--deep", "Read and verify every replica now, but no parity");
+      command.AddFlag("--deep", "Read and verify every replica now, and the parity");
   const auto& is_json = command.AddJsonFlag();
   SetClientAction(command, [&](Client& client) {
     return CheckPath(client, path, {.verify_data = is_deep}, is_json);

@@ -37,7 +37,7 @@ std::optional<std::string> FindMissingParity(const proto::ClusterStatus& status)
 std::optional<std::string> FindPendingConversion(const proto::ClusterStatus& status,
                                                  Duration waited_time) {
   if (!status.has_cold()) return std::nullopt;
-  if (std::string text = FormatColdProgress(status.cold()); !text.empty()) return text;
+  if (std::string text = FormatColdProgress(status); !text.empty()) return text;
   if (status.cold().has_scan_age_ms() &&
       std::chrono::milliseconds(status.cold().scan_age_ms()) <= waited_time) {
     return std::nullopt;

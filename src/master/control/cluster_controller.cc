@@ -45,6 +45,7 @@ absl::Status ClusterController::FillStatus(const proto::GetClusterStatusRequest&
     term->GetEncodingState().is_pass_requested = true;
     term->GetChunkClasses().request_time = term->GetContext().GetTime();
   }
+  term->GetSafetyCensus().CatchUp();
   term->FillStatus(request, status);
   return absl::OkStatus();
 }

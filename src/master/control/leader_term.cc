@@ -133,9 +133,6 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   status.mutable_parity()->set_inactive_reason(encoding_state_.inactive_reason);
   status.mutable_parity()->set_is_spread_pending(
       stripe_spreads_.IsSpreadPending(rebalancer_.GetStripeSpreader().GetSettledCount()));
-  if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
-    status.mutable_parity()->set_tolerated_server_failures(CountToleratedServerFailures(*spread));
-  }
   if (context_.master.HasStorageRules()) {
     *status.mutable_cold() = chunk_classes_.status;
     // The promise of a report must not wait for a survey.
@@ -147,13 +144,7 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
       status.mutable_cold()->set_scan_age_ms(ToMilliseconds(context_.GetTime() - *survey_time) + 1);
     }
   }
-  if (context_.GetCatalog().GetZoneCount() > 0) {
-    const bool are_stripes_spread =
-        context_.GetState().GetStripes().GetCommittedColdCount() == 0 ||
-        chunk_classes_.spread_zone_version == context_.GetCatalog().GetZoneVersion();
-    status.set_is_spread_over_zones(are_stripes_spread &&
-                                    rebalancer_.GetZoneSpreader().IsSpreadComplete());
-  }
+  FillSafetyStatus(status);
 
   proto::ClusterStatus::Repair& repair = *status.mutable_repair();
   repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +
@@ -163,6 +154,33 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   repair.set_running_tasks(dispatcher_.GetRunningTaskCount());
   repair.set_estimated_seconds(RoundUpToSeconds(dispatcher_.GetRemainingTime()));
   repair.set_is_held(monitor_.IsRepairHeld());
+}
+
+void LeaderTerm::FillSafetyStatus(proto::ClusterStatus& status) const {
+  const std::optional<SafetyCensus::Result> result = safety_census_.GetResult();
+  const size_t zone_count = context_.GetCatalog().GetZoneCount();
+  proto::ClusterStatus::FailureTolerance& tolerance = *status.mutable_failure_tolerance();
+  if (status.has_cold()) {
+    status.mutable_cold()->set_crowded_stripes(result ? result->crowded_stripe_count
+                                                      : status.cold().stripes());
+  }
+  if (zone_count > 0) {
+    // The zone in which an absent member returns or is rebuilt is not known.
+    const bool lacks_member = status.cold().stripes() > 0 && status.cold().has_min_margin();
+    status.set_is_spread_over_zones(result && result->all_data.zone_count > 0 &&
+                                    result->crowded_stripe_count == 0 &&
+                                    !result->has_cold_stripe_without_zone_limit && !lacks_member &&
+                                    rebalancer_.GetZoneSpreader().IsSpreadComplete());
+  }
+  if (!result) return;
+  tolerance.set_is_checked(true);
+  tolerance.set_servers(result->all_data.server_count);
+  tolerance.set_racks(result->all_data.rack_count);
+  if (zone_count > 0) tolerance.set_zones(result->all_data.zone_count);
+  if (const std::optional<StripeSpread> spread = stripe_spreads_.GetWeakestSpread()) {
+    status.mutable_parity()->set_tolerated_server_failures(
+        std::min<uint32_t>(result->encoded_server_count, CountToleratedServerFailures(*spread)));
+  }
 }
 
 void LeaderTerm::FillActivityStatus(proto::ClusterStatus& status) const {
@@ -188,6 +206,7 @@ Task<> LeaderTerm::Run() {
   context_.Spawn(dispatcher_.Run());
   context_.Spawn(rebalancer_.Run());
   context_.Spawn(parity_census_.CountContinuously());
+  context_.Spawn(safety_census_.CountContinuously());
   context_.Spawn(stripe_spreads_.Run());
   is_ready_ = true;
   while (context_.IsActive()) {
@@ -216,6 +235,7 @@ Task<> LeaderTerm::PublishMetrics() {
 
 void LeaderTerm::ExamineChunk(ChunkId chunk_id) {
   seal_confirmer_.ExamineChunk(chunk_id);
+  safety_census_.ExamineChunk(chunk_id);
   const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
   chunk_classes_.has_changed_single_copy |= record != nullptr && record->is_single_copy;
   stripe_spreads_.RecordChunkChange(
@@ -224,6 +244,7 @@ void LeaderTerm::ExamineChunk(ChunkId chunk_id) {
 
 void LeaderTerm::ExamineDisk(DiskIndex disk) {
   tracker_.ExamineDisk(disk);
+  safety_census_.ExamineDisk(disk);
   reconciler_.ExamineDisk(disk);
   scrubber_.AddDisk(disk);
 }

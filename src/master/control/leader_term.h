@@ -17,6 +17,7 @@
 #include "master/control/placement/writable_space.h"
 #include "master/control/repair/rate_queue.h"
 #include "master/control/repair/repair_dispatcher.h"
+#include "master/control/safety_census.h"
 
 namespace rackfs {
 
@@ -54,6 +55,7 @@ class LeaderTerm final : public ClusterObserver {
   WritableSpace GetWritableSpace() { return writable_space_.GetSpace(); }
   RateQueue& GetRateQueue() { return rate_queue_; }
   const ParityCensus& GetParityCensus() const { return parity_census_; }
+  SafetyCensus& GetSafetyCensus() { return safety_census_; }
   StripeSpreadTracker& GetStripeSpreads() { return stripe_spreads_; }
   EncodingState& GetEncodingState() { return encoding_state_; }
   ChunkClasses& GetChunkClasses() { return chunk_classes_; }
@@ -83,6 +85,7 @@ class LeaderTerm final : public ClusterObserver {
 
  private:
   void FillRedundancyStatus(proto::ClusterStatus& status) const;
+  void FillSafetyStatus(proto::ClusterStatus& status) const;
   void FillActivityStatus(proto::ClusterStatus& status) const;
   Task<> Run();
   Task<> PublishMetrics();
@@ -114,6 +117,7 @@ class LeaderTerm final : public ClusterObserver {
   RateQueue rate_queue_{context_, budget_};
   WritableSpaceCache writable_space_{context_};
   ParityCensus parity_census_{context_, tracker_.GetStripeOutages()};
+  SafetyCensus safety_census_{context_};
   EncodingState encoding_state_;
   ChunkClasses chunk_classes_;
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.

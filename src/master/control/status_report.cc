@@ -114,7 +114,9 @@ void ListServers(const LeaderContext& context, const ServerMonitor& monitor,
   }
 }
 
+// `racks` is indexed by RackIndex.
 void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
+                const std::vector<proto::ClusterStatus::Rack*>& racks,
                 proto::ClusterStatus& status) {
   const ServerTable& servers = context.GetServers();
   std::map<std::string_view, size_t> counts_by_state;
@@ -122,6 +124,10 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
     const auto add_fault = [&](const std::string& disk_path, const char* state) {
+      if (!disk_path.empty()) {
+        status.set_faulty_disks(status.faulty_disks() + 1);
+        racks[server.rack_index]->set_faulty_disks(racks[server.rack_index]->faulty_disks() + 1);
+      }
       if (++counts_by_state[state] > kMaxFaultsPerState) return;
       proto::ClusterStatus::Fault& fault = *status.add_faults();
       fault.set_server(server.name);
@@ -138,7 +144,6 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
       const DiskView& view = GetDiskView(context, disk);
       if (!IsDiskFaulty(servers, disk, view)) continue;
       if (!faulty_paths.insert(servers.GetDisk(disk).path).second) continue;
-      status.set_faulty_disks(status.faulty_disks() + 1);
       add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
     }
     // A disk that has never loaded has no record.
@@ -147,7 +152,6 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
     for (const std::string& path : heartbeat->failed_paths().paths()) {
       const auto has_path = [&](DiskIndex disk) { return servers.GetDisk(disk).path == path; };
       if (std::ranges::any_of(server.disks, has_path)) continue;
-      status.set_faulty_disks(status.faulty_disks() + 1);
       add_fault(path, "failed");
     }
   }
@@ -159,7 +163,7 @@ uint64_t ComputeAvailableFileBytes(const LeaderContext& context) {
     const DiskView& view = context.GetCatalog().GetDisk(disk);
     rack_bytes[view.rack] += view.available_bytes;
   }
-  return ComputeFileCapacity(std::move(rack_bytes));
+  return ComputeFileCapacity(context.GetServers(), rack_bytes);
 }
 
 void FillBackupAge(const LeaderContext& context, proto::ClusterStatus& status) {
@@ -169,23 +173,39 @@ void FillBackupAge(const LeaderContext& context, proto::ClusterStatus& status) {
       std::max<int64_t>(context.liveness.GetClusterTimeMs() - backup_unix_ms, 0) / 1000);
 }
 
+void SetGaugeIfKnown(const std::string& name, const char* help, bool is_known, uint64_t value) {
+  GetGauge("rackfs_cluster_" + name, help)
+      .Set(is_known ? static_cast<double>(value) : std::numeric_limits<double>::quiet_NaN());
+}
+
+void PublishSafetyMetrics(const proto::ClusterStatus& status) {
+  const proto::ClusterStatus::FailureTolerance tolerance = GetFailureTolerance(status);
+  const bool is_checked = status.has_chunks() && tolerance.is_checked();
+  SetGaugeIfKnown("tolerated_server_failures", "Servers, up to 2, whose loss all data survives",
+                  is_checked, tolerance.servers());
+  SetGaugeIfKnown("tolerated_rack_failures", "Racks, up to 2, whose loss all data survives",
+                  is_checked, tolerance.racks());
+  SetGaugeIfKnown("tolerated_zone_failures", "Zones, up to 2, whose loss all data survives",
+                  tolerance.has_zones(), tolerance.zones());
+  SetGaugeIfKnown("cold_crowded_stripes", "Cold stripes that exceed a limit of their code",
+                  is_checked, status.cold().crowded_stripes());
+  const uint32_t rack_count = status.has_chunks() ? CountAssuredRacks(status.chunks()) : 0;
+  SetGaugeIfKnown("assured_racks", "Racks, up to 3, that must fail before data is lost",
+                  is_checked || rack_count <= 1, std::min(rack_count, tolerance.racks() + 1));
+}
+
 void PublishParityMetrics(const proto::ClusterStatus& status) {
   const proto::ClusterStatus::Parity& parity = status.parity();
-  const auto set_gauge = [](const std::string& name, const char* help, bool is_known,
-                            uint64_t value) {
-    GetGauge("rackfs_cluster_" + name, help)
-        .Set(is_known ? static_cast<double>(value) : std::numeric_limits<double>::quiet_NaN());
-  };
   // Like the other gauges, these are zero after the end of a term.
   const bool is_counted = !status.has_parity() || parity.has_bytes_without_parity();
-  set_gauge("bytes_without_parity", "Sealed data that only its replicas protect, or NaN",
-            is_counted, parity.bytes_without_parity());
-  set_gauge("bytes_with_parity", "Data in committed stripes, or NaN", is_counted,
-            parity.bytes_with_parity());
-  set_gauge("parity_overhead_bytes", "Parity and the deleted chunks that it keeps, or NaN",
-            is_counted, parity.overhead_bytes());
-  set_gauge("parity_active", "1 while the cluster can create stripes", /*is_known=*/true,
-            status.has_parity() && parity.inactive_reason().empty() ? 1 : 0);
+  SetGaugeIfKnown("bytes_without_parity", "Sealed data that only its replicas protect, or NaN",
+                  is_counted, parity.bytes_without_parity());
+  SetGaugeIfKnown("bytes_with_parity", "Data in committed stripes, or NaN", is_counted,
+                  parity.bytes_with_parity());
+  SetGaugeIfKnown("parity_overhead_bytes", "Parity and the deleted chunks that it keeps, or NaN",
+                  is_counted, parity.overhead_bytes());
+  SetGaugeIfKnown("parity_active", "1 while the cluster can create stripes", /*is_known=*/true,
+                  status.has_parity() && parity.inactive_reason().empty() ? 1 : 0);
 }
 
 void PublishColdMetrics(const proto::ColdStatus& cold) {
@@ -266,7 +286,7 @@ void FillServerStatus(const LeaderContext& context, const ServerMonitor& monitor
   status.set_available_file_bytes(ComputeAvailableFileBytes(context));
   status.set_observation_age_ms(ToMilliseconds(context.liveness.GetObservationAge(
       [&](ServerIndex index) { return monitor.IsLive(index); })));
-  ListFaults(context, monitor, status);
+  ListFaults(context, monitor, racks, status);
   FillBackupAge(context, status);
 }
 
@@ -291,8 +311,6 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
             chunks.unavailable());
   set_gauge("recoverable_chunks", "Chunks with no good replica that parity can rebuild",
             chunks.recoverable());
-  set_gauge("assured_racks", "Live racks, up to 3, in which every chunk is known to be good",
-            status.has_chunks() ? CountAssuredRacks(chunks) : 0);
   set_gauge("lost_chunks", "Chunks that cannot be restored", chunks.lost());
   set_gauge("lost_backup_chunks", "Lost chunks that only the latest backup may need",
             chunks.lost_for_backup());
@@ -321,6 +339,7 @@ void PublishStatusMetrics(const proto::ClusterStatus& status) {
   GetGauge("rackfs_cluster_backup_age_seconds", "Age of the last backup of the masters, or +Inf")
       .Set(status.has_backup_age_seconds() ? static_cast<double>(status.backup_age_seconds())
                                            : std::numeric_limits<double>::infinity());
+  PublishSafetyMetrics(status);
   PublishParityMetrics(status);
   PublishColdMetrics(status.cold());
   PublishFaultMetrics(status);

@@ -77,6 +77,7 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
   const StripeTable& stripes = state_.GetClusterState().GetStripes();
   const bool include_details = request.include_replica_details();
   const auto requested_ids = request.decoded_chunk_ids() | std::views::take(kMaxDecodedChunkCount);
+  absl::flat_hash_map<const Stripe*, bool> impairments_by_stripe;
   auto& extents = *response.mutable_extents();
   for (int index = 0, examined_count = 0; index < extents.size(); ++index) {
     proto::LocatedExtent& extent = extents[index];
@@ -85,23 +86,45 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
     if (chunk_id != 0 && HasParity(stripes, chunk_id)) {
       const bool is_requested = std::ranges::count(requested_ids, chunk_id) > 0;
       extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_UNEXAMINED);
-      if (is_requested || ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty()) {
+      if (include_details) extent.set_stripe_id(FindDecodingStripe(stripes, chunk_id)->stripe_id);
+      // The lost history may have deleted any member, so only decoding shows what the stripe holds.
+      const bool is_examinable =
+          !include_details || log_.GetRestoreState() != RestoreState::kFrozen;
+      if (is_requested ||
+          (is_examinable && ListResponsiveDisks(chunk_id, ReplicaState::kGood).empty())) {
         if (++examined_count > kMaxExaminedStripeCount) {
           extents.DeleteSubrange(index, extents.size() - index);
           response.set_has_more(true);
           return;
         }
         const Stripe* stripe = FindDecodingStripe(stripes, chunk_id);
-        extent.set_parity_state(ExamineStripe(*stripe, chunk_id));
+        ExamineStripe(*stripe, include_details, extent);
         // A report lists only replicas.
         if (is_requested || !include_details) decoded_stripe = stripe;
-      } else if (include_details) {
+      } else if (include_details && is_examinable) {
         const Stripe& stripe = *FindDecodingStripe(stripes, chunk_id);
-        if (IsImpaired(stripe)) extent.set_parity_state(ExamineStripe(stripe, chunk_id));
+        const auto [entry, is_new] = impairments_by_stripe.try_emplace(&stripe);
+        if (is_new) entry->second = IsImpaired(stripe);
+        if (entry->second) ExamineStripe(stripe, include_details, extent);
       }
       extent.set_omits_decoders(decoded_stripe == nullptr);
     }
     LocateExtent(extent, include_details, decoded_stripe);
+  }
+}
+
+void ChunkLocator::LocateStripe(const proto::LocateStripe& request,
+                                proto::QueryResponse& response) const {
+  const ChunkTable& chunks = state_.GetClusterState().GetChunks();
+  const Stripe* stripe = state_.GetClusterState().GetStripes().FindStripe(request.stripe_id());
+  if (stripe == nullptr || stripe->IsPending()) return;
+  for (const ChunkId chunk_id : stripe->chunk_ids) {
+    const ChunkRecord& record = *chunks.FindChunk(chunk_id);
+    if (record.referenced_bytes > 0) continue;
+    proto::LocatedExtent& member = *response.add_extents();
+    member.mutable_extent()->set_chunk_id(chunk_id);
+    member.mutable_extent()->set_length(record.length);
+    LocateExtent(member, /*include_details=*/true);
   }
 }
 
@@ -146,44 +169,46 @@ void ChunkLocator::MarkIntactFiles(proto::QueryResponse& response) const {
   }
 }
 
+bool ChunkLocator::IsPresent(Replica replica) const {
+  const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
+  return DescribeReplica(replica) == kGoodState &&
+         !liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id);
+}
+
 bool ChunkLocator::HasIntactReplicas(ChunkId chunk_id) const {
-  absl::InlinedVector<RackIndex, kReplicaCount> racks;
-  for (const Replica replica : state_.GetClusterState().GetChunks().GetReplicas(chunk_id)) {
-    const DiskRecord& disk = GetServers().GetDisk(replica.disk_index);
-    const ServerRecord& server = GetServers().GetServer(disk.server_index);
+  const ChunkCopies copies = GetChunkCopies(state_.GetClusterState().GetChunks(), chunk_id);
+  CopySpread spread;
+  for (const Replica replica : copies.replicas) {
+    const ServerRecord& server = GetServers().GetServerOfDisk(replica.disk_index);
     if (server.is_dead) continue;
-    if (DescribeReplica(replica) != kGoodState ||
-        liveness_.IsDiskUnhealthy(disk.server_index, disk.disk_id)) {
-      return false;
-    }
-    if (std::ranges::count(racks, server.rack_index) == 0) racks.push_back(server.rack_index);
+    if (!IsPresent(replica)) return false;
+    spread.AddCopy({server.rack_index});
   }
-  if (state_.GetClusterState().GetChunks().FindChunk(chunk_id)->is_single_copy) {
-    return !racks.empty();
-  }
-  return kStandardRedundancy.HasEnoughRacks(racks.size());
+  return copies.policy.IsSatisfied(spread);
 }
 
 bool ChunkLocator::IsImpaired(const Stripe& stripe) const {
   const ChunkTable& chunks = state_.GetClusterState().GetChunks();
   for (const ChunkId chunk_id : stripe.chunk_ids) chunks.PrefetchRecord(GetChunkSlot(chunk_id));
   return std::ranges::count_if(stripe.chunk_ids, [&](ChunkId chunk_id) {
-           return std::ranges::none_of(chunks.GetReplicas(chunk_id), [&](const Replica& replica) {
-             return replica.state == ReplicaState::kGood &&
-                    GetServers().IsDiskAvailable(replica.disk_index);
-           });
+           return std::ranges::none_of(chunks.GetReplicas(chunk_id),
+                                       [this](Replica replica) { return IsPresent(replica); });
          }) > (stripe.IsCold() ? 0 : stripe.parity_count);
 }
 
-proto::LocatedExtent::ParityState ChunkLocator::ExamineStripe(const Stripe& stripe,
-                                                              ChunkId chunk_id) const {
-  // Both include `chunk_id`.
+void ChunkLocator::ExamineStripe(const Stripe& stripe, bool include_details,
+                                 proto::LocatedExtent& extent) const {
+  // Both include the chunk of `extent`.
   int absent_count = 1;
   int lost_count = 1;
+  int damaged_count = 0;
   for (const ChunkId member_id : stripe.chunk_ids) {
-    if (member_id == chunk_id || !ListResponsiveDisks(member_id, ReplicaState::kGood).empty())
+    if (member_id == extent.extent().chunk_id() ||
+        !ListResponsiveDisks(member_id, ReplicaState::kGood).empty()) {
       continue;
+    }
     ++absent_count;
+    if (!ListResponsiveDisks(member_id, ReplicaState::kDamaged).empty()) ++damaged_count;
     const bool may_return = std::ranges::any_of(
         state_.GetClusterState().GetChunks().GetReplicas(member_id), [&](const Replica& replica) {
           return replica.state == ReplicaState::kGood &&
@@ -191,10 +216,17 @@ proto::LocatedExtent::ParityState ChunkLocator::ExamineStripe(const Stripe& stri
         });
     if (!may_return) ++lost_count;
   }
-  if (absent_count < stripe.parity_count) return proto::LocatedExtent::PARITY_STATE_DECODABLE;
-  if (absent_count == stripe.parity_count) return proto::LocatedExtent::PARITY_STATE_REBUILDABLE;
-  return lost_count <= stripe.parity_count ? proto::LocatedExtent::PARITY_STATE_UNAVAILABLE
-                                           : proto::LocatedExtent::PARITY_STATE_INSUFFICIENT;
+  if (absent_count < stripe.parity_count) {
+    extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_DECODABLE);
+  } else if (absent_count == stripe.parity_count) {
+    extent.set_parity_state(proto::LocatedExtent::PARITY_STATE_REBUILDABLE);
+  } else {
+    extent.set_parity_state(lost_count <= stripe.parity_count
+                                ? proto::LocatedExtent::PARITY_STATE_UNAVAILABLE
+                                : proto::LocatedExtent::PARITY_STATE_INSUFFICIENT);
+    extent.set_has_damaged_members(include_details &&
+                                   absent_count - damaged_count <= stripe.parity_count);
+  }
 }
 
 void ChunkLocator::LocateExtent(proto::LocatedExtent& extent, bool include_details,
@@ -343,8 +375,8 @@ DiskSpace ChunkLocator::ComputeFileSpace() const {
       if (health.accepts_writes()) available_sizes[rack] += health.available_bytes();
     }
   }
-  return {.capacity_bytes = ComputeFileCapacity(std::move(capacities)),
-          .available_bytes = ComputeFileCapacity(std::move(available_sizes))};
+  return {.capacity_bytes = ComputeFileCapacity(GetServers(), capacities),
+          .available_bytes = ComputeFileCapacity(GetServers(), available_sizes)};
 }
 
 void ChunkLocator::FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const {

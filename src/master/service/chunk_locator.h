@@ -43,6 +43,8 @@ class ChunkLocator {
   // Also sets the parity state. Ends the page early if many extents need their stripe examined.
   void LocateExtents(const proto::LookupExtents& request, proto::QueryResponse& response) const;
 
+  void LocateStripe(const proto::LocateStripe& request, proto::QueryResponse& response) const;
+
   // Sets FileInfo.is_intact for the entries of a listing. Ends the page early if they have many
   // extents.
   void MarkIntactFiles(proto::QueryResponse& response) const;
@@ -61,10 +63,14 @@ class ChunkLocator {
   void FillLocation(DiskIndex disk_index, proto::ReplicaLocation& location) const;
   // Returns the disks that probably answer and have a replica of the chunk in `state`.
   DiskList ListResponsiveDisks(ChunkId chunk_id, ReplicaState state) const;
-  // True if a report must mention the stripe: more members lack a good replica on an available disk
-  // than it has parity, or any member of a cold stripe does.
+  // True for a good replica on a healthy disk. A member of a stripe without one is absent.
+  bool IsPresent(Replica replica) const;
+  // True if a report must mention the stripe: more members are absent than it has parity, or any
+  // member of a cold stripe is.
   bool IsImpaired(const Stripe& stripe) const;
-  proto::LocatedExtent::ParityState ExamineStripe(const Stripe& stripe, ChunkId chunk_id) const;
+  // Sets the parity state of `extent`.
+  void ExamineStripe(const Stripe& stripe, bool include_details,
+                     proto::LocatedExtent& extent) const;
   void AddDecoders(const Stripe& stripe, proto::LocatedExtent& extent,
                    proto::ChunkGrant& grant) const;
   // True if the chunk has healthy replicas in enough racks, and no other replica on a live server.

@@ -412,8 +412,11 @@ absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
 
 absl::Status ClientService::CompleteQueryResponse(const proto::QueryRequest& request,
                                                   proto::QueryResponse& response) {
-  if (!response.extents().empty()) RETURN_IF_ERROR(locator_.CheckCanSignTokens());
+  if (!response.extents().empty() || request.has_locate_stripe()) {
+    RETURN_IF_ERROR(locator_.CheckCanSignTokens());
+  }
   locator_.LocateExtents(request.lookup_extents(), response);
+  if (request.has_locate_stripe()) locator_.LocateStripe(request.locate_stripe(), response);
   if (request.get_file_info().include_verification_time() && !response.file().is_directory()) {
     response.set_verified_since_unix_ms(locator_.GetVerificationTimeMs(response.file().file_id()));
   }

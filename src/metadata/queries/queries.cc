@@ -376,6 +376,8 @@ absl::Status AnswerQuery(const Tables& tables, TeamId caller, const std::string&
       return query.ListTeams(request.list_teams());
     case Request::kGetAccessKey:
       return CheckAdministrator(caller, "reading a secret key");
+    case Request::kLocateStripe:
+      return CheckAdministrator(caller, "reading parity");
     case Request::kGetCapacity:
       return query.GetCapacity(request.get_capacity());
     case Request::OPERATION_NOT_SET:

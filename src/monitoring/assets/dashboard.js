@@ -1,5 +1,6 @@
 import {
-  SECOND_UNITS, createElement, formatCount, formatRate, formatSeconds, formatTime, renderList,
+  SECOND_UNITS, createElement, formatCount, formatRate, formatSeconds, formatTime, renderChildren,
+  renderList,
 } from "./format.js";
 import { renderPlot } from "./plot.js";
 import { renderRackMap } from "./rack_map.js";
@@ -40,10 +41,12 @@ const PLOTS = {
 
 let samples = [];
 
-function getSeverityClass({ safety, freeze_reason, writable_racks, has_too_few_zones, warnings }) {
-  const refusesWrites = freeze_reason || writable_racks < 3 || has_too_few_zones;
-  if (safety.tolerated_rack_failures === 0 || refusesWrites) return "down";
-  return safety.tolerated_rack_failures === 1 || warnings.length > 0 ? "suspect" : "live";
+function getSeverityClass(status) {
+  const { safety, warnings } = status;
+  const refusesWrites = status.freeze_reason || status.is_awaiting_server_quorum ||
+    status.writable_racks < 3 || status.has_too_few_zones;
+  if (["unavailable", "at_risk"].includes(safety.level) || refusesWrites) return "down";
+  return safety.level === "safe" && warnings.length === 0 ? "live" : "suspect";
 }
 
 function renderBanner(severityClass, headline, warnings) {
@@ -58,7 +61,7 @@ function renderBanner(severityClass, headline, warnings) {
 function renderStatus(status) {
   renderBanner(getSeverityClass(status), status.headline, status.warnings);
   renderRackMap(status.racks);
-  document.getElementById("details").replaceChildren(...status.details.flatMap(
+  renderChildren(document.getElementById("details"), status.details.flatMap(
     ([label, text]) => [createElement("dt", {}, label), createElement("dd", {}, text)]));
   document.getElementById("update-time").textContent =
     `updated ${formatTime(samples.at(-1).unix_ms)}`;

@@ -34,6 +34,16 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(element, attributes, children);
 }
 
+// Keeps the elements that have not changed, and with them the user's selection.
+export function renderChildren(parent, elements) {
+  elements.forEach((element, index) => {
+    const oldElement = parent.children[index];
+    if (!oldElement) parent.append(element);
+    else if (!oldElement.isEqualNode(element)) oldElement.replaceWith(element);
+  });
+  while (parent.children.length > elements.length) parent.lastElementChild.remove();
+}
+
 export function renderList(list, texts) {
-  list.replaceChildren(...texts.map((text) => createElement("li", {}, text)));
+  renderChildren(list, texts.map((text) => createElement("li", {}, text)));
 }

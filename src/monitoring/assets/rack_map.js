@@ -10,9 +10,9 @@ const description = document.getElementById("rack-description");
 const nameCollator = new Intl.Collator(undefined, { numeric: true });
 let selectedCell = null;
 
-function getRackState({ chunkservers: { live, suspect, dead } }) {
+function getRackState({ chunkservers: { live, suspect, dead }, faulty_disks }) {
   if (live === 0) return "down";
-  if (dead > 0) return "partial";
+  if (dead > 0 || faulty_disks > 0) return "partial";
   return suspect > 0 ? "suspect" : "live";
 }
 
@@ -22,7 +22,8 @@ function describeSpace(rack) {
 
 function describeRack(rack) {
   const { live, suspect, dead } = rack.chunkservers;
-  return `${rack.name}: ${live} live, ${suspect} suspect, ${dead} dead; ${describeSpace(rack)}`;
+  const disks = rack.faulty_disks > 0 ? `; faulty disks: ${rack.faulty_disks}` : "";
+  return `${rack.name}: ${live} live, ${suspect} suspect, ${dead} dead${disks}; ${describeSpace(rack)}`;
 }
 
 function createLabel(rack, symbol) {

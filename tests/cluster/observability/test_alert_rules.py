@@ -32,6 +32,8 @@ HEALTHY_LEADER = {
     "rackfs_cluster_writable_racks": 3, "rackfs_cluster_available_bytes": 15,
     "rackfs_cluster_capacity_bytes": 100, "rackfs_cluster_backup_age_seconds": 24 * 3600,
     "rackfs_cluster_available_file_bytes": 5, "rackfs_cluster_lost_backup_chunks": 0,
+    "rackfs_cluster_tolerated_server_failures": "_", "rackfs_cluster_tolerated_rack_failures": 2,
+    "rackfs_cluster_cold_crowded_stripes": 0,
     "rackfs_cluster_down_zones": 0, "rackfs_cluster_too_few_zones": 0,
 }
 # Its cluster metrics are zero or stale.
@@ -53,6 +55,12 @@ FAULTS = [
     ({"rackfs_cluster_bytes_without_parity": 6, "rackfs_cluster_parity_active": 0}, []),
     ({"rackfs_cluster_bytes_without_parity": "9000-10"}, []),
     ({"rackfs_cluster_assured_racks": 1}, ["RackfsChunksInOneRack"]),
+    ({"rackfs_cluster_assured_racks": 1, "rackfs_cluster_tolerated_rack_failures": 0,
+      "rackfs_cluster_tolerated_server_failures": 0},
+     ["RackfsChunksInOneRack", "RackfsFailureDomainAtRisk"]),
+    ({"rackfs_cluster_assured_racks": 1, "rackfs_cluster_tolerated_rack_failures": 0,
+      "rackfs_cluster_tolerated_server_failures": 2}, ["RackfsFailureDomainAtRisk"]),
+    ({"rackfs_cluster_cold_crowded_stripes": 1}, ["RackfsFailureDomainAtRisk"]),
     ({"rackfs_cluster_repair_held": 1}, ["RackfsRepairRestricted"]),
     ({"rackfs_cluster_down_zones": 1}, ["RackfsZoneDown"]),
     ({"rackfs_cluster_too_few_zones": 1}, ["RackfsWritesRefused"]),

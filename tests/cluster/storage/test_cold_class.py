@@ -106,7 +106,7 @@ def test_commands_change_cold_files(cluster, cold_contents):
                 "/snapshot/a": ("cold", first)}
     assert {path: (get_class(cluster, path), cluster.read_file(path))
             for path in expected} == expected
-    assert b"only the scrub verifies parity chunks" in cluster.run_command("fsck", "--deep", "/")
+    assert b"parity chunks were read" in cluster.run_command("fsck", "--deep", "/")
 
     cluster.run_command("mv", "/archive/b", "/moved")
     wait_for_conversion(cluster)

@@ -72,11 +72,11 @@ def test_three_destroyed_racks_lose_nothing(cluster, contents):
 def test_reports_tell_a_degraded_stripe_from_a_lost_one(cluster, contents):
     names = [replica["server"] for replica in list_replicas(cluster, "/cold/a")]
     status = cluster.get_report("status")
-    assert status["safety"]["tolerated_rack_failures"] == 1
+    assert status["safety"]["tolerated_rack_failures"] == 2
     cluster.run_command("background", "--set=repair=0%")
     destroy_servers(cluster, lambda node: node.name in names[:2])
-    headline = cluster.try_command("status").stdout.decode().splitlines()[0]
-    assert headline.startswith("Data is safe but degraded") and "4 more members" in headline
+    text = wait_until(lambda: b"4 more members" in (text := cluster.run_command("status")) and text)
+    assert text.startswith(b"Data is safe but degraded")
     assert "under-replicated" in cluster.get_error("wait-healthy", "--for=0s", "--timeout=1s")
     assert b"recoverable from parity" in cluster.run_command("fsck", "/cold/a")
 
