@@ -26,4 +26,24 @@ std::optional<ClusterTime> CombineClocks(std::vector<int64_t> times_ms, size_t m
                      .latest_ms = times_ms[majority - 1]};
 }
 
+void ClusterClock::AddSamples(std::vector<int64_t> offsets_ms, size_t member_count, TimePoint now) {
+  const auto sampled = CombineClocks(std::move(offsets_ms), member_count, adopted_offsets_);
+  if (!sampled) return;
+  const ClusterTime previous = adopted_offsets_.value_or(*sampled);
+  // The delay of a sample explains a smaller difference.
+  const int64_t max_error_ms = ToMilliseconds(max_sample_age_);
+  // A bound that moves outward still includes the true time.
+  const bool is_step = sampled->earliest_ms > previous.earliest_ms + max_error_ms ||
+                       sampled->latest_ms < previous.latest_ms - max_error_ms;
+  if (is_step && !step_start_time_) step_start_time_ = now;
+  if (is_step && now - *step_start_time_ < 2 * max_sample_age_) {
+    offsets_ = {.earliest_ms = std::min(previous.earliest_ms, sampled->earliest_ms),
+                .median_ms = previous.median_ms,
+                .latest_ms = std::max(previous.latest_ms, sampled->latest_ms)};
+    return;
+  }
+  step_start_time_.reset();
+  adopted_offsets_ = offsets_ = *sampled;
+}
+
 }  // namespace rackfs

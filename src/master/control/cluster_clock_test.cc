@@ -1,5 +1,7 @@
 #include "master/control/cluster_clock.h"
 
+#include <algorithm>
+
 #include "common/testing.h"
 
 namespace rackfs {
@@ -48,6 +50,26 @@ TEST(ClusterClockTest, PreviousResultReplacesAbsentClocks) {
 
 TEST(ClusterClockTest, MajorityOfCurrentClocksOverridesThePreviousResult) {
   EXPECT_EQ(CombineClocks({100, 100}, 3, ClusterTime{900, 900, 900}), (ClusterTime{100, 100, 100}));
+}
+
+TEST(ClusterClockTest, AdoptsAStepOnlyAfterItHasOutlastedTheSamples) {
+  for (const int64_t step_ms : {-3'600'000, 3'600'000}) {
+    ClusterClock clock(0, 1s);
+    const TimePoint start_time;
+    clock.AddSamples({0, 0, 0}, 3, start_time);
+
+    clock.AddSamples({step_ms, step_ms, 0}, 3, start_time + 1s);
+    clock.AddSamples({step_ms, step_ms, 0}, 3, start_time + 2s);
+    EXPECT_EQ(clock.GetOffsets(),
+              (ClusterTime{std::min<int64_t>(0, step_ms), 0, std::max<int64_t>(0, step_ms)}));
+    clock.AddSamples({step_ms, 0}, 3, start_time + 2100ms);
+    EXPECT_EQ(clock.GetOffsets(), ClusterTime());
+
+    clock.AddSamples({step_ms, step_ms}, 3, start_time + 3s);
+    EXPECT_EQ(clock.GetOffsets().median_ms, 0);
+    clock.AddSamples({step_ms, step_ms}, 3, start_time + 5s);
+    EXPECT_EQ(clock.GetOffsets(), ClusterTime() + step_ms);
+  }
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       receiver_(heartbeat_runtime, std::move(keys), master_name_),
       collection_mutex_(runtime, 1),
       majority_contact_time_(runtime.GetTime()),
-      clock_offsets_(ClusterTime() + (runtime.GetUnixTimeMs() - GetMonotonicMs())) {
+      clock_(runtime.GetUnixTimeMs() - GetMonotonicMs(), kMaxViewAge) {
   rpc_server.RegisterHandler(
       kGetLivenessViewMethod,
       [this](auto /*context*/,
@@ -345,14 +345,11 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   UpdateUnreliableServers(fresh_views, majority);
   UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
-  const auto previous = has_cluster_time_ ? std::optional(clock_offsets_) : std::nullopt;
-  if (const auto offsets = CombineClocks(std::move(clock_offsets_ms), members.size(), previous)) {
-    clock_offsets_ = *offsets;
-    has_cluster_time_ = true;
-  }
-  if (has_cluster_time_) {
-    reply_content.clock_offset_ms = clock_offsets_.earliest_ms;
-    reply_content.time_uncertainty_ms = clock_offsets_.latest_ms - clock_offsets_.earliest_ms;
+  clock_.AddSamples(std::move(clock_offsets_ms), members.size(), runtime_.GetTime());
+  if (clock_.IsKnown()) {
+    const ClusterTime& offsets = clock_.GetOffsets();
+    reply_content.clock_offset_ms = offsets.earliest_ms;
+    reply_content.time_uncertainty_ms = offsets.latest_ms - offsets.earliest_ms;
   }
   reply_content.max_failing_balance = settings_.GetMaxFailingBalance();
   receiver_.SetReplyContent(std::move(reply_content));

@@ -96,11 +96,11 @@ class LivenessMonitor {
   Task<absl::StatusOr<proto::LivenessView>> FetchView(Member member) const;
 
   // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
-  ClusterTime GetClusterTime() const { return clock_offsets_ + GetMonotonicMs(); }
+  ClusterTime GetClusterTime() const { return clock_.GetOffsets() + GetMonotonicMs(); }
   int64_t GetClusterTimeMs() const { return GetClusterTime().median_ms; }
 
   // True once the clocks of a majority of the masters have been read.
-  bool HasClusterTime() const { return has_cluster_time_; }
+  bool HasClusterTime() const { return clock_.IsKnown(); }
 
   // Tells the chunkservers, for the next seconds, to keep client traffic from starving repair.
   void AnnounceRepair() { receiver_.AnnounceRepair(); }
@@ -182,8 +182,7 @@ class LivenessMonitor {
   absl::btree_map<std::string, PeerView> peer_views_;
   absl::btree_map<std::string, TimePoint> zone_outage_times_;
   // The cluster time at monotonic time zero.
-  ClusterTime clock_offsets_;
-  bool has_cluster_time_ = false;
+  ClusterClock clock_;
   size_t published_server_count_ = 0;
 
   std::function<void(bool)> set_unreachable_;
