@@ -10,7 +10,6 @@
 #include "simulation/harness/silent_rack_fixture.h"
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/repair/last_replica_fixture.h"
-#include "simulation/restore/backup_clock_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -101,13 +100,6 @@ TEST_F(ZoneScenario, ReplacedZoneReturnsServerByServer) {
   GetWorld().RunFor(1min);
   RecordProperty("copied_count",
                  absl::StrCat(ListReplicas({nodes.front()}).size() - initial_count));
-}
-
-using BackupClockScenario = BackupClockTest;
-
-TEST_F(BackupClockScenario, OlderBackupWithALaterTime) {
-  RestoreBackupWithFutureTime();
-  RecordProperty("accepted_count", AcceptRestore().ok() ? 1 : 0);
 }
 
 class RefusedPublicationScenario : public ClusterScenario {

@@ -101,13 +101,6 @@ def test_readers_do_not_wait_for_a_slow_cache_server(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_older_backup_with_a_later_time_needs_the_option(measure_scenario):
-    """StateBeforeTheLastBackupIsAcceptedOnlyWithTheOption is the same with correct clocks."""
-    accepted_count = measure_scenario("OlderBackupWithALaterTime", "accepted_count")
-    check_promise(accepted_count == 0, "the older backup was accepted without the option")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_full_cluster_replaces_a_sparse_cold_stripe(measure_scenario):
     assert measure_scenario("PartialPurgeWithFreeSpace", "freed_count") == 6
     freed_count = measure_scenario("PartialPurgeInAFullCluster", "freed_count")

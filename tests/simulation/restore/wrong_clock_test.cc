@@ -96,6 +96,27 @@ TEST_F(WrongClockTest, LastSampleOfAStoppedMasterDoesNotEndRetentionLock) {
   EXPECT_EQ(GetReason(RemoveFile()), ErrorReason::kRetentionLocked);
 }
 
+TEST_F(WrongClockTest, ClocksThatAreWrongInTurnDoNotEndRetentionLock) {
+  options_.master_count = 3;
+  StartCluster(1);
+  ServerNode* leader = cluster_->FindLeader();
+  Nodes followers = SelectNodes("master");
+  std::erase(followers, leader);
+  const int64_t end_unix_ms = leader->host->GetUnixTimeMs() + ToMilliseconds(1h);
+  ASSERT_OK(client_.RunTask(
+      client_.core->UpdateFile("/data/file", {.retain_until_unix_ms = end_unix_ms})));
+  followers[0]->host->ShiftWallClock(offset_);
+  GetWorld().RunFor(5s);
+
+  CutPower({followers[0]});
+  leader->host->ShiftWallClock(offset_);
+
+  for (int attempt_count = 0; attempt_count < 30; ++attempt_count) {
+    GetWorld().RunFor(200ms);
+    ASSERT_EQ(GetReason(RemoveFile()), ErrorReason::kRetentionLocked);
+  }
+}
+
 TEST_F(WrongClockTest, ClockThatJumpsBackWhileAMasterIsDownDoesNotShiftTheTime) {
   options_.master_count = 4;
   StartCluster(1);
@@ -168,6 +189,43 @@ TEST_F(WrongClockTest, MasterThatKnowsOnlyItsOwnClockSignsNoToken) {
 
   EXPECT_OK(reader.RunTask(reader.core->GetFileInfo("/data/file")));
   EXPECT_TRUE(IsRetryable(reader.RunTask(reader.core->ReadFile("/data/file")).status()));
+}
+
+TEST_F(BackupClockTest, OlderBackupWithALaterTimeNeedsTheOption) {
+  RestoreBackupWithFutureTime();
+  EXPECT_THAT(AcceptRestore().message(), ::testing::HasSubstr("--discard-later-backup"));
+
+  CreateBackup("frozen");
+  EXPECT_THAT(AcceptRestore().message(), ::testing::HasSubstr("--discard-later-backup"));
+}
+
+TEST_F(BackupClockTest, LatestBackupWithAnEarlierTimeNeedsNoOption) {
+  StartCluster(1);
+  RunWithFastClock([&] { CreateBackup("older"); });
+  const Nodes stale_servers = {SelectNodes().back()};
+  CutPower(stale_servers);
+  CreateBackup("latest");
+  RestoreBackup("latest");
+  StartNodes(stale_servers);
+  GetWorld().RunFor(5s);
+
+  EXPECT_OK(AcceptRestore());
+}
+
+TEST_F(BackupClockTest, BackupAfterAnAcceptanceIsLaterThanOneOfTheLostHistory) {
+  StartCluster(1);
+  CreateBackup("first");
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%d", index))));
+  }
+  RunWithFastClock([&] { CreateBackup("second"); });
+  RestoreBackup("first");
+  ASSERT_OK(AcceptOlderRestore());
+  CreateBackup("third");
+
+  RestoreBackup("second");
+
+  EXPECT_THAT(AcceptRestore().message(), ::testing::HasSubstr("--discard-later-backup"));
 }
 
 TEST_F(BackupClockTest, RestoredBackupWithAFutureTimeDoesNotEndTheProtection) {

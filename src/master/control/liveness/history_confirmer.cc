@@ -6,10 +6,10 @@
 #include <spdlog/spdlog.h>
 
 #include "master/control/leader_term.h"
+#include "master/control/liveness/backup_order.h"
 #include "master/restore/server_quorum.h"
 #include "metadata/cluster/redundancy_policy.h"
 #include "paxos/protocol.h"
-#include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
 namespace {
@@ -22,24 +22,12 @@ constexpr Duration kAcceptanceTimeout = 1s;
 // Covers the reply to a heartbeat in the largest cluster, the sync and the next heartbeat.
 constexpr Duration kStampTimeout = 5s;
 
-constexpr Duration kStampRequestInterval = 200ms;
-
-// The request is the cheapest one that carries a stamp. The next round repeats a failed one.
-Task<> SendStampRequest(LeaderContext& context, Address address, DiskId disk_id) {
-  proto::ListReplicasRequest request;
-  *request.mutable_stamp() = context.CreateStamp();
-  request.set_disk_id(disk_id);
-  request.set_limit(1);
-  (co_await context.CallAddress(kListReplicasMethod, std::move(address), std::move(request),
-                                kStampRequestInterval * 5))
-      .IgnoreError();
-}
-
 uint64_t GetStampRestoreEpoch(const proto::Heartbeat& heartbeat) {
   return paxos::GetRestoreEpoch({.round = heartbeat.highest_stamp().ballot_round()});
 }
 
-// A server of release 0.3.0 reports only the stamp that it has accepted, which it stores at once.
+// A server before release 0.4.0 reports only the stamp that it has accepted, which it stores at
+// once. It must count, so that the masters reach the migration, which names it.
 bool HasStoredEpoch(const proto::Heartbeat& heartbeat, const ClusterState& state) {
   return state.GetEpoch() == (heartbeat.has_stored_stamp() ? heartbeat.stored_stamp().epoch()
                                                            : heartbeat.highest_stamp().epoch());
@@ -72,35 +60,6 @@ void HistoryConfirmer::UpdateEvidence(LeaderTerm* term) {
       term->CheckReady().ok() && (AllowsChanges(state) || state == RestoreState::kReported);
   liveness_.GetReceiver().SetStamp(sends_stamp ? std::optional(term->GetContext().CreateStamp())
                                                : std::nullopt);
-  if (sends_stamp && !master_.GetClusterState().HasFeatureLevel(kFeatureLevel4)) {
-    SendStampRequests(*term);
-  }
-}
-
-void HistoryConfirmer::SendStampRequests(LeaderTerm& term) {
-  constexpr size_t kMaxRequestCount = 256;
-  LeaderContext& context = term.GetContext();
-  if (context.GetTime() < next_stamp_request_time_) return;
-  next_stamp_request_time_ = context.GetTime() + kStampRequestInterval;
-  const ServerTable& servers = context.GetServers();
-  const size_t server_count = servers.GetServerCount();
-  // Sends to those with another epoch, and to one more for the log index.
-  size_t request_count = 0;
-  const size_t first_index = stamp_request_round_++;
-  for (size_t offset = 0; offset < server_count && request_count < kMaxRequestCount; ++offset) {
-    const auto index = static_cast<ServerIndex>((first_index + offset) % server_count);
-    const std::shared_ptr<const proto::Heartbeat> heartbeat = liveness_.GetHeartbeat(index);
-    if (heartbeat == nullptr || heartbeat->has_stored_stamp() || heartbeat->disks().empty() ||
-        !IsQuorumVoter(servers.GetServer(index)) ||
-        liveness_.GetLocalSilence(index) >= liveness_.GetSettings().GetSuspectTimeout() ||
-        (request_count > 0 && HasStoredEpoch(*heartbeat, context.GetState())) ||
-        !term.GetRollbackDetector().CheckStamp(*heartbeat)) {
-      continue;
-    }
-    ++request_count;
-    context.Spawn(
-        SendStampRequest(context, servers.GetServer(index).address, heartbeat->disks(0).disk_id()));
-  }
 }
 
 void HistoryConfirmer::EndTerm() {
@@ -223,22 +182,14 @@ absl::Status HistoryConfirmer::CheckNotSuperseded(const Reports& reports) const 
 
 absl::Status HistoryConfirmer::CheckNoLaterBackup(const Reports& reports) const {
   const ClusterState& state = master_.GetClusterState();
-  // A backup from below level 3 has no RecordRestore, and so contains only its own start.
-  const bool is_unrecorded_restore =
-      !state.HasRecordedRestore() && state.GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
-  const int64_t known_unix_ms = is_unrecorded_restore
-                                    ? state.GetBackupHolds().GetProgress().start_unix_ms()
-                                    : state.GetBackupBeforeFreezeUnixMs();
+  const bool is_restore_pending = state.GetRestoreEpoch() != master_.GetLog().GetRestoreEpoch();
   for (const auto& [server_index, heartbeat, is_current] : reports) {
-    const int64_t backup_unix_ms = heartbeat->highest_stamp().backup_unix_ms();
-    // An earlier acceptance has already decided about the backups of earlier epochs.
-    if (backup_unix_ms <= known_unix_ms || heartbeat->highest_stamp().epoch() < state.GetEpoch()) {
-      continue;
-    }
+    const proto::LeaderStamp& stamp = heartbeat->highest_stamp();
+    if (!NamesLaterBackup(stamp, state, is_restore_pending)) continue;
     return absl::FailedPreconditionError(absl::StrFormat(
         "the state of the masters is older than their last backup; restore that backup, or give it "
         "up with --discard-later-backup: backup_time=%s chunkserver=%s",
-        absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(backup_unix_ms),
+        absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(stamp.backup_unix_ms()),
                          absl::UTCTimeZone()),
         heartbeat->name()));
   }
@@ -298,13 +249,12 @@ Task<absl::Status> HistoryConfirmer::AcceptRestore(
 }
 
 Task<absl::Status> HistoryConfirmer::WaitForBackupStamp(LeaderTerm& term) {
-  const uint32_t epoch = master_.GetClusterState().GetEpoch();
-  const int64_t backup_unix_ms = master_.GetClusterState().GetBackupHolds().GetLastBackupUnixMs();
-  // A server of release 0.3.0 cannot report it, and must not prevent backups during an upgrade.
+  // The time only identifies the last backup, which may be a later one by now.
   const auto has_stored_backup = [&](const proto::Heartbeat& heartbeat) {
-    return !heartbeat.has_stored_stamp() ||
-           (heartbeat.stored_stamp().epoch() == epoch &&
-            heartbeat.stored_stamp().backup_unix_ms() >= backup_unix_ms);
+    const ClusterState& state = master_.GetClusterState();
+    return heartbeat.stored_stamp().epoch() == state.GetEpoch() &&
+           heartbeat.stored_stamp().backup_unix_ms() ==
+               state.GetBackupHolds().GetLastBackupUnixMs();
   };
   const auto check_stored = [&] {
     if (master_.GetRestoreState() == RestoreState::kFrozen ||

@@ -59,8 +59,6 @@ class HistoryConfirmer {
   // True if the stamp of one of `reports` could have revealed a rollback.
   bool HasWitness(const Reports& reports) const;
   void UpdateConfirmation(LeaderTerm* term);
-  // Servers of release 0.3.0 accept a stamp only in a request.
-  void SendStampRequests(LeaderTerm& term);
 
   // Returns the heartbeat with the greatest restore epoch among those of the chunkservers that have
   // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
@@ -74,8 +72,6 @@ class HistoryConfirmer {
   LivenessMonitor& liveness_;
   // The history version for which the operator's acceptance replaces HasWitness().
   std::optional<uint64_t> accepted_history_version_;
-  TimePoint next_stamp_request_time_;
-  size_t stamp_request_round_ = 0;
 };
 
 }  // namespace rackfs

@@ -1,0 +1,30 @@
+#include "master/control/liveness/backup_order.h"
+
+#include <optional>
+
+namespace rackfs {
+
+bool NamesLaterBackup(const proto::LeaderStamp& stamp, const ClusterState& state,
+                      bool is_restore_pending) {
+  // An earlier acceptance has already decided about the backups of earlier epochs.
+  if (stamp.epoch() < state.GetEpoch()) return false;
+
+  int64_t known_unix_ms = state.GetBackupBeforeFreezeUnixMs();
+  std::optional<LogIndex> known_log_index = state.GetBackupBeforeFreezeLogIndex();
+  // A backup from below level 3 has no RecordRestore, and so contains only its own start.
+  if (is_restore_pending && !state.HasRecordedRestore()) {
+    known_unix_ms = state.GetBackupHolds().GetProgress().start_unix_ms();
+    known_log_index = state.GetBackupHolds().GetProgress().start_log_index();
+  }
+  const bool has_later_time = stamp.backup_unix_ms() > known_unix_ms;
+  // Only the time remains in a stamp of an earlier release, or in a frozen state of level 4 that
+  // has been backed up.
+  if (stamp.backup_log_index() == 0 || !known_log_index) return has_later_time;
+  if (stamp.backup_log_index() > *known_log_index) return true;
+  // The log of a later epoch may have diverged from this one, so a lower index does not prove that
+  // `state` has the backup.
+  return stamp.epoch() > state.GetEpoch() &&
+         (stamp.backup_log_index() > stamp.epoch_start_log_index() || has_later_time);
+}
+
+}  // namespace rackfs
