@@ -24,7 +24,6 @@ std::optional<StateLineage> ParseLineage(std::string_view record) {
                        .backup_start_unix_ms = holds.GetProgress().start_unix_ms(),
                        .finished_backup_start_unix_ms = holds.GetLastBackupUnixMs(),
                        .finished_backup_log_index = holds.GetProgress().stored_log_index()};
-  lineage.finished_backup_start_log_index = holds.GetProgress().finished_log_index();
   for (const proto::RecordRestore& restore : parsed.header().restores()) {
     lineage.restore_points.push_back({restore.ballot_round(), restore.log_index()});
   }

@@ -26,7 +26,6 @@ struct StateLineage {
   // file.
   int64_t finished_backup_start_unix_ms = 0;
   LogIndex finished_backup_log_index = 0;
-  LogIndex finished_backup_start_log_index = 0;
   // Lacks the restores of states below feature level 3.
   std::vector<RestorePoint> restore_points;
 };

@@ -28,6 +28,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A backup replaces its file atomically and is read at offsets, which no stream allows.
+absl::Status CheckBackupPath(const fs::path& path) {
+  std::error_code ignored_error;
+  if (path != "-" && !fs::is_other(path, ignored_error)) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "FILE must be a regular file, and not standard input or output, a pipe or a device; use a "
+      "file, and copy that: path=%s",
+      path.string()));
+}
+
 // Excludes other backups to `path` until the result is closed.
 absl::StatusOr<FileDescriptor> LockBackupPath(const std::string& path) {
   const std::string lock_path = path + ".lock";
@@ -61,6 +71,7 @@ class MasterStateTool {
   ~MasterStateTool() { runtime_.Shutdown(); }
 
   absl::Status CreateBackup(const fs::path& path, Duration timeout) {
+    RETURN_IF_ERROR(CheckBackupPath(path));
     // The rename would replace the link, and leave the previous backup at its target.
     if (std::error_code ignored_error; fs::is_symlink(path, ignored_error)) {
       return absl::FailedPreconditionError(path.string() +
@@ -74,6 +85,7 @@ class MasterStateTool {
   }
 
   absl::Status RestoreBackup(const fs::path& path, uint64_t min_restore_epoch) {
+    RETURN_IF_ERROR(CheckBackupPath(path));
     ASSIGN_OR_RETURN(const auto input, OpenParentDirectory(path));
     ASSIGN_OR_RETURN(const auto disk, OpenDataDirectory());
     return FinishRestore(RestoreFromBackup(runtime_, *input, path.filename(), *disk, options_,
@@ -135,9 +147,7 @@ class MasterStateTool {
   Task<absl::Status> ReportBackupEnd(LogIndex log_index, Duration timeout) {
     proto::AdministrationRequest request;
     request.mutable_finish_backup()->set_log_index(log_index);
-    absl::Status status = co_await SendToLeader(request, timeout);
-    // A leader before release 0.3.0 acknowledges the end of a superseded backup.
-    if (status.ok()) status = co_await CheckBackup(log_index, timeout);
+    const absl::Status status = co_await SendToLeader(request, timeout);
     // Only FailedPrecondition undoes the replacement of the file.
     if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
     co_return MarkPartiallyApplied(
@@ -150,12 +160,7 @@ class MasterStateTool {
   Task<absl::Status> CheckBackup(LogIndex log_index, Duration timeout) {
     proto::AdministrationRequest request;
     request.mutable_check_backup()->set_log_index(log_index);
-    const absl::Status status = co_await SendToLeader(request, timeout);
-    if (!absl::IsUnimplemented(status)) co_return status;
-    CO_ASSIGN_OR_RETURN(
-        const StateLineage lineage,
-        co_await FetchLineage(runtime_, rpc_client_, options_, metadata::ParseLineage, timeout));
-    co_return metadata::CheckBackupIsLatest(log_index, lineage.finished_backup_start_log_index);
+    co_return co_await SendToLeader(request, timeout);
   }
 
   // Tries the masters in turn, so `request` must be idempotent.

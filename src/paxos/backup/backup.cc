@@ -146,20 +146,6 @@ class LineageLoader final : public SnapshotLoader {
   std::optional<StateLineage> lineage_;
 };
 
-Task<absl::Status> DownloadLineage(SnapshotDownload& download, LineageParser parse_lineage,
-                                   StateLineage& lineage) {
-  const auto loader = std::make_shared<LineageLoader>(std::move(parse_lineage));
-  SnapshotParser parser(loader);
-  for (uint64_t offset = 0; !loader->GetLineage();) {
-    CO_ASSIGN_OR_RETURN(const Buffer piece, co_await download.ReadPiece(offset));
-    if (piece.empty()) co_return absl::DataLossError("the snapshot has no lineage record");
-    CO_RETURN_IF_ERROR(parser.AddBytes(piece.GetView()));
-    offset += piece.size();
-  }
-  lineage = *loader->GetLineage();
-  co_return absl::OkStatus();
-}
-
 Task<absl::StatusOr<BackupOrigin>> ReadBackupOrigin(Disk& disk, std::string path,
                                                     std::string cluster_id,
                                                     LineageParser parse_lineage) {
@@ -366,18 +352,6 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
   }
   CO_RETURN_IF_ERROR(status);
   co_return BackupInfo{info.last.index, info.file_bytes};
-}
-
-Task<absl::StatusOr<StateLineage>> FetchLineage(Runtime& runtime, RpcClient& rpc_client,
-                                                PaxosOptions options, LineageParser parse_lineage,
-                                                Duration timeout) {
-  StateLineage lineage;
-  const auto download_lineage = [&](paxos::SnapshotDownload& download) {
-    return paxos::DownloadLineage(download, parse_lineage, lineage);
-  };
-  CO_RETURN_IF_ERROR(
-      co_await paxos::DownloadSnapshot(runtime, rpc_client, options, timeout, download_lineage));
-  co_return lineage;
 }
 
 Task<absl::StatusOr<MasterDirectoryInfo>> InspectMasterDirectory(Runtime& runtime, Disk& disk,

@@ -49,12 +49,6 @@ Task<absl::StatusOr<BackupInfo>> ExportBackup(Runtime& runtime, RpcClient& rpc_c
                                               LineageParser parse_lineage, Duration timeout,
                                               BackupSteps steps = {});
 
-// Returns the lineage of the state that ExportBackup() would write. A master writes a snapshot for
-// it, of which only the beginning is read.
-Task<absl::StatusOr<StateLineage>> FetchLineage(Runtime& runtime, RpcClient& rpc_client,
-                                                PaxosOptions options, LineageParser parse_lineage,
-                                                Duration timeout);
-
 struct MasterDirectoryInfo {
   // Of several survivors, the one with the greatest (last_ballot, last_log_index) has lost least.
   Ballot last_ballot;

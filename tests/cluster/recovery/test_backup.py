@@ -2,6 +2,7 @@
 
 import fcntl
 import math
+import os
 import subprocess
 import time
 
@@ -115,3 +116,17 @@ def test_backup_refuses_a_symbolic_link(cluster, backup_command, tmp_path):
     assert "is a symbolic link" in cluster.get_error(*backup_command)
 
     assert (tmp_path / "backup").is_symlink()
+
+
+@pytest.mark.parametrize("path", ["-", "pipe"])
+def test_backup_and_restore_refuse_a_stream(cluster, backup_command, tmp_path, monkeypatch, path):
+    monkeypatch.chdir(tmp_path)
+    os.mkfifo("pipe")
+    config_option = backup_command[-2:]
+
+    for verb in "backup", "restore":
+        assert "must be a regular file" in cluster.get_error("master-state", verb, path,
+                                                             *config_option)
+
+    assert not (tmp_path / "-").exists()
+    assert (tmp_path / "pipe").is_fifo()
