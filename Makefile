@@ -6,10 +6,11 @@ CTEST_FLAGS ?=
 PYTEST_PATHS ?= tests --ignore tests/package
 # `make test-upgrade` builds each release from its commit, as $(RELEASE_DIRECTORY)/rackfs-VERSION.
 RELEASE_DIRECTORY ?= build/releases
-RELEASE_BINARIES := $(addprefix $(RELEASE_DIRECTORY)/rackfs-,0.1.0 0.2.0 0.3.0)
+RELEASE_BINARIES := $(addprefix $(RELEASE_DIRECTORY)/rackfs-,0.1.0 0.2.0 0.3.0 0.4.0)
 COMMIT_0.1.0 := 6ede0c6
 COMMIT_0.2.0 := a781347
 COMMIT_0.3.0 := 660a3d64
+COMMIT_0.4.0 := 918f0438
 
 BUILD_DIRECTORY := build/$(PRESET)
 # Each worker runs a cluster of at least six processes.

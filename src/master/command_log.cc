@@ -86,7 +86,7 @@ absl::Status CommandLog::AdmitLeaderRequest(const RequestContext& context) {
   return CheckClientRelease(context);
 }
 
-absl::Status CommandLog::CheckClientRelease(const RequestContext& context) const {
+absl::Status CommandLog::CheckClientRelease(const RequestContext& context) {
   if (!context.lacks_feature_level) return absl::OkStatus();
   return absl::FailedPreconditionError("upgrade this client to release 0.4.0 or later");
 }

@@ -63,9 +63,9 @@ class CommandLog : public MasterContext {
   // Returns Unavailable with ErrorReason::kNotLeader and a leader hint unless this master leads.
   absl::Status CheckLeadership() const;
 
-  // Returns FailedPrecondition for a client that sends no feature level, from level 4 on and after
-  // any restore. Such a client may be of a release that continues its writes across a restore.
-  absl::Status CheckClientRelease(const RequestContext& context) const;
+  // Returns FailedPrecondition for a client that sends no feature level. Such a client may be of a
+  // release that continues its writes across a restore.
+  static absl::Status CheckClientRelease(const RequestContext& context);
 
   // Checks the restore state, the feature level and the release of the client. Requires a read
   // index.

@@ -143,7 +143,7 @@ TEST_P(DirectoryVersionTest, RemovalKeepsADirectoryWhoseUpdateIsPending) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, DirectoryVersionTest,
-                         ::testing::Values(kFeatureLevel3, kFeatureLevel4));
+                         ::testing::Values(kFeatureLevel4, kFeatureLevel5));
 
 TEST_P(ConditionalMutationTest, RemovalKeepsAFileWhoseProposalIsPending) {
   const ClientNode writer = cluster_->StartClient("writer");
@@ -215,7 +215,7 @@ TEST_P(ConditionalMutationTest, EmptiedParentsAreRemovedWithTheirLastEntry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, ConditionalMutationTest,
-                         ::testing::Values(kFeatureLevel3, kFeatureLevel4));
+                         ::testing::Values(kFeatureLevel4, kFeatureLevel5));
 
 }  // namespace
 }  // namespace rackfs

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/namespace_version.h"
 #include "common/error_proto.h"
 
 namespace rackfs {
@@ -15,15 +14,6 @@ constexpr uint64_t kMaxSequenceSpan = 4096;
 constexpr Duration kInitialKeepAliveInterval = 250ms;
 
 constexpr Duration kDiscardRetryDelay = 1s;
-
-// Masters of release 0.3.0 state no level. Below level 3 they ignore some fields of a mutation.
-Task<absl::Status> CheckFeatureLevel(MasterClient& masters, TimePoint deadline) {
-  proto::QueryRequest request;
-  request.mutable_get_file_info()->mutable_file()->set_path(GetVersionProbePath());
-  const auto response = co_await masters.SendQuery(std::move(request),
-                                                   {.is_continuation = true, .deadline = deadline});
-  co_return ParseNamespaceVersion(response.status()).status();
-}
 
 }  // namespace
 
@@ -93,7 +83,8 @@ Task<absl::Status> ClientSession::EnsureOpen(MasterCallOptions options) {
       const auto response = co_await masters_.CallLeader(kMutateMethod, request, options);
       open_status_ = response.ok() ? DecodeError(response->error()) : response.status();
       if (open_status_.ok() && response->feature_level() == 0) {
-        open_status_ = co_await CheckFeatureLevel(masters_, *options.deadline);
+        open_status_ = absl::FailedPreconditionError(
+            "this client needs masters of release 0.4.0 or later; upgrade the servers");
       }
       if (open_status_.ok()) {
         session_id_ = response->session_id();

@@ -50,7 +50,7 @@ absl::Status CheckAdmitsCommands(RestoreState state) {
       return MakeRefusal("these masters were superseded by a restore");
     case RestoreState::kMigrating:
       return MakeRefusal(
-          "the cluster has not reached feature level 3 yet; upgrade or stop the masters and "
+          "the cluster has not reached feature level 4 yet; upgrade or stop the masters and "
           "chunkservers of releases before 0.3.0, which the log of the leader names");
     case RestoreState::kFrozen:
     case RestoreState::kRestored:

@@ -42,11 +42,10 @@ Task<RequestRelay::Reply> RequestRelay::HandleRequest(RequestContext context,
     co_return absl::InvalidArgumentError(
         absl::StrFormat("method cannot be relayed: method_id=%d", method_id));
   }
-  CO_RETURN_IF_ERROR(log_.CheckClientRelease(context));
+  CO_RETURN_IF_ERROR(CommandLog::CheckClientRelease(context));
   if (context.principal.is_server && request.header.has_caller()) {
     // Retryable, because the caller may be a current client, which then tries another master.
-    if (!request.header.caller().is_release_checked() &&
-        !log_.CheckClientRelease({.lacks_feature_level = true}).ok()) {
+    if (!request.header.caller().is_release_checked()) {
       co_return WithReason(absl::UnavailableError("upgrade the master that relays this request"),
                            ErrorReason::kNotSent);
     }

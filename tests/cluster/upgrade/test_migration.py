@@ -1,4 +1,4 @@
-"""Clusters of 0.1.0 and 0.2.0 before, during and after their migration to feature level 3."""
+"""Clusters of 0.1.0 to 0.3.0 before, during and after their migration to feature level 4."""
 
 import os
 from pathlib import Path
@@ -9,8 +9,10 @@ from cluster_removal import remove_cluster
 from local_cluster import BINARY, MIB, RETRYABLE_EXIT_STATUS, generate_bytes, wait_until
 from replica_damage import overwrite_bytes
 from s3_gateway import Gateway
+from stored_cluster import RELEASE_LEVELS
 from test_master_groups import kill_nodes
 from test_server_quorum import start_nodes_except
+from test_stored_cluster import get_feature_level
 from test_upgrade import MixedCluster, get_release_binary
 
 pytestmark = pytest.mark.upgrade
@@ -24,12 +26,9 @@ def start_released_cluster(cluster, release):
     cluster.write_file("/file", CONTENT)
 
 
-def get_feature_level(cluster):
-    return cluster.get_report("status")["feature_level"]
-
-
-def test_old_chunkserver_delays_the_migration_and_all_service(cluster):
-    start_released_cluster(cluster, "0.2.0")
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_old_chunkserver_delays_the_migration_and_all_service(cluster, release):
+    start_released_cluster(cluster, release)
     for node in cluster.get_nodes():
         if node.name != "chunkserver3":
             kill_nodes(cluster, name=node.name)
@@ -38,24 +37,25 @@ def test_old_chunkserver_delays_the_migration_and_all_service(cluster):
     wait_until(lambda: "upgrade chunkserver3" in cluster.format_logs(999))
 
     for command in ("cat", "/file"), ("ls", "/"), ("mkdir", "/refused"):
-        assert "feature level 3" in cluster.get_error(*command, "--timeout=2s",
+        assert "feature level 4" in cluster.get_error(*command, "--timeout=2s",
                                                       exit_status=RETRYABLE_EXIT_STATUS)
-    assert get_feature_level(cluster) == 2
+    assert get_feature_level(cluster) == RELEASE_LEVELS[release]
 
     kill_nodes(cluster, name="chunkserver3")
-    wait_until(lambda: get_feature_level(cluster) == 3)
+    wait_until(lambda: get_feature_level(cluster) == 4)
     assert cluster.read_file("/file") == CONTENT
 
 
-def test_old_chunkserver_that_resumes_after_the_migration_is_not_used(cluster):
-    start_released_cluster(cluster, "0.2.0")
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_old_chunkserver_that_resumes_after_the_migration_is_not_used(cluster, release):
+    start_released_cluster(cluster, release)
     cluster.program = [BINARY]
     with cluster.pause_nodes(name="chunkserver3"):
         for node in cluster.get_nodes():
             if node.name != "chunkserver3":
                 kill_nodes(cluster, name=node.name)
         start_nodes_except(cluster)
-        wait_until(lambda: get_feature_level(cluster) == 3)
+        wait_until(lambda: get_feature_level(cluster) == 4)
 
     message = cluster.get_error("put", "-", "/new", "--timeout=5s", stdin=CONTENT)
 
@@ -76,8 +76,9 @@ def test_client_refuses_masters_of_0_1_0(cluster):
         assert "needs masters of release 0.3.0" in cluster.get_error(*command)
 
 
-def test_migration_needs_no_dead_master_or_chunkserver(tmp_path):
-    cluster = MixedCluster(tmp_path / "cluster", "0.2.0")
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_migration_needs_no_dead_master_or_chunkserver(tmp_path, release):
+    cluster = MixedCluster(tmp_path / "cluster", release)
     try:
         cluster.program = [cluster.old_binary]
         cluster.apply_topology()
@@ -97,7 +98,7 @@ def test_migration_needs_no_dead_master_or_chunkserver(tmp_path):
 
         assert cluster.read_file("/file") == CONTENT
         cluster.write_file("/new", CONTENT)
-        assert get_feature_level(cluster) == 3
+        assert get_feature_level(cluster) == 4
         for name in dead_names:
             cluster.start_node(name)
         cluster.run_command("wait-healthy", "--for=300ms")
@@ -131,19 +132,17 @@ def test_servers_with_a_lost_fence_confirm_no_master_at_level_2(cluster, damage)
     assert cluster.read_file("/file") == CONTENT
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_client_changes_nothing_on_masters_of_0_3_0_below_level_3(cluster, release):
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+def test_client_changes_nothing_on_masters_of_0_3_0(cluster, release):
     start_released_cluster(cluster, release)
     cluster.stop_nodes()
     cluster.program = [get_release_binary("0.3.0")]
     cluster.start_nodes()
     cluster.program = [BINARY]
 
-    assert "raise-feature-level 3" in cluster.get_error("mkdir", "/directory")
+    assert "needs masters of release 0.4.0" in cluster.get_error("mkdir", "/directory")
 
     assert cluster.list_names("/") == ["file"]
-    cluster.run_command("raise-feature-level", 3)
-    cluster.run_command("mkdir", "/directory")
 
 
 def test_purge_does_not_decrease_the_last_modified_of_a_level_1_file(cluster, tmp_path):
@@ -157,7 +156,6 @@ def test_purge_does_not_decrease_the_last_modified_of_a_level_1_file(cluster, tm
     cluster.stop_nodes()
     cluster.program = [BINARY]
     cluster.start_nodes()
-    cluster.run_command("raise-feature-level", 4)
 
     def list_times():
         with Gateway(cluster) as gateway:

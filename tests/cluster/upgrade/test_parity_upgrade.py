@@ -19,9 +19,7 @@ def test_existing_data_is_encoded_and_survives_the_loss_of_its_holders(cluster, 
     cluster.stop_nodes()
     cluster.program = [BINARY]
     cluster.start_nodes()
-    assert "feature level 4" in cluster.get_error("wait-healthy", "--encoded", "--timeout=3s")
 
-    cluster.run_command("raise-feature-level", 4)
     cluster.run_command("wait-healthy", "--encoded", "--for=0s")
     cluster.run_command("background", "--set=repair=0%")
     destroy_servers(cluster, get_copyset(cluster.get_report("locate", "/file")[0]))

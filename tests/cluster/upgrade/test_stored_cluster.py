@@ -11,13 +11,14 @@ import pytest
 
 from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from s3_gateway import Gateway
-from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, RELEASE_LEVELS,
-                            describe_cluster)
+from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, MIN_SERVED_FEATURE_LEVEL,
+                            RELEASE_LEVELS, describe_cluster)
 from test_master_groups import kill_nodes
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_server_quorum import start_nodes_except
 
-requires_migration = pytest.mark.parametrize("stored_cluster", ["0.1.0", "0.2.0"], indirect=True)
+requires_migration = pytest.mark.parametrize("stored_cluster", ["0.1.0", "0.2.0", "0.3.0"],
+                                             indirect=True)
 
 
 @pytest.fixture(params=RELEASE_LEVELS)
@@ -28,6 +29,10 @@ def stored_cluster(request, cluster):
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield cluster
         cluster.stop_nodes()
+
+
+def get_feature_level(cluster):
+    return cluster.get_report("status")["feature_level"]
 
 
 def assert_contains(actual, expected, location):
@@ -77,13 +82,13 @@ def test_level_is_raised_once_every_server_is_known(stored_cluster):
     message = stored_cluster.get_error("raise-feature-level", MAX_FEATURE_LEVEL)
     assert "master3, chunkserver3" in message
     stored_cluster.start_nodes()
-    assert stored_cluster.get_report("status")["feature_level"] == 3
+    assert get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL
 
     stored_cluster.run_command("raise-feature-level", MAX_FEATURE_LEVEL)
 
     stored_cluster.stop_nodes()
     stored_cluster.start_nodes()
-    assert stored_cluster.get_report("status")["feature_level"] == MAX_FEATURE_LEVEL
+    assert get_feature_level(stored_cluster) == MAX_FEATURE_LEVEL
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
@@ -91,7 +96,7 @@ def test_level_is_raised_once_every_server_is_known(stored_cluster):
 def test_migration_needs_no_dead_chunkserver(stored_cluster):
     start_nodes_except(stored_cluster, stored_cluster.get_nodes(name="chunkserver3"))
 
-    wait_until(lambda: stored_cluster.get_report("status")["feature_level"] == 3)
+    wait_until(lambda: get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL)
 
     stored_cluster.start_nodes()
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
@@ -107,7 +112,7 @@ def test_migration_survives_kills(stored_cluster):
     stored_cluster.start_nodes()
 
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
-    assert stored_cluster.get_report("status")["feature_level"] == 3
+    assert get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL
 
 
 @requires_migration
@@ -119,7 +124,7 @@ def test_migration_follows_the_recovery_from_one_master(stored_cluster):
                                "--config", survivor.config_file)
     start_restored_cluster(stored_cluster)
 
-    assert stored_cluster.get_report("status")["feature_level"] == 3
+    assert get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
@@ -130,7 +135,7 @@ def test_backup_restores_whole(stored_cluster):
     stored_cluster.run_command("master-state", "restore", stored_cluster.directory / "backup",
                                "--config", masters[0].config_file)
     start_nodes_except(stored_cluster, [])
-    wait_until(lambda: stored_cluster.get_report("status")["feature_level"] == 3)
+    wait_until(lambda: get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL)
     wait_until(lambda: stored_cluster.get_report("status")["freeze_reason"])
     kill_nodes(stored_cluster)
     start_restored_cluster(stored_cluster)

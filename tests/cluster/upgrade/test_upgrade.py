@@ -17,7 +17,7 @@ from workload import Workload
 
 pytestmark = pytest.mark.upgrade
 
-PREVIOUS_RELEASE = "0.3.0"
+PREVIOUS_RELEASE = "0.4.0"
 
 
 def get_release_binary(release):

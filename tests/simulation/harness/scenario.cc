@@ -109,7 +109,7 @@ Scenario DrawScenario(uint64_t seed) {
   scenario.transfer_weight = random.ChooseValue({0, 0, 1, 4});
   if (random.DrawBernoulli(0.5)) scenario.cluster.write_tuning = DrawWriteTuning(random);
   if (random.DrawBernoulli(0.2))
-    scenario.cluster.master.control.initial_feature_level = kFeatureLevel3;
+    scenario.cluster.master.control.initial_feature_level = kFeatureLevel4;
   if (random.DrawBernoulli(0.4)) AddSalvageFaults(random, scenario);
   if (random.DrawBernoulli(0.4)) AddMediumFaults(random, scenario);
   for (const FaultKind kind : {FaultKind::kDisconnectLeader, FaultKind::kFlapRack}) {

@@ -109,13 +109,13 @@ TEST_F(RestoreTest, FrozenClusterRefusesAdministrativeChanges) {
 }
 
 TEST_F(RestoreTest, FeatureLevelIsRaisedOnlyAfterTheAcceptance) {
-  options_.master.control.initial_feature_level = kFeatureLevel3;
+  options_.master.control.initial_feature_level = kFeatureLevel4;
   StartCluster(1);
   CreateBackup();
   RestoreBackup();
   GetWorld().RunFor(5s);
   const auto raise_level = [](auto& request) {
-    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel4);
+    request.mutable_raise_feature_level()->set_feature_level(kMaxFeatureLevel);
   };
   EXPECT_THAT(Administer(raise_level).message(), HasSubstr("frozen"));
   ASSERT_OK(AcceptRestore());

@@ -45,7 +45,7 @@ class RestoreDataTest : public RestoreTest {
     ASSERT_EQ(client_.RunTask(client_.core->GetFileInfo("/log")).value().extent_count, 1);
   }
 
-  // Returns a stopped master that has missed a compaction at level 2 and the raise to level 3. The
+  // Returns a stopped master that has missed a compaction at level 2 and the migration. The
   // others have restarted from a snapshot since.
   ServerNode& MigrateAfterMissedCompaction() {
     options_.master_count = 5;
@@ -55,7 +55,7 @@ class RestoreDataTest : public RestoreTest {
     ServerNode& follower = StopFollower();
     CompactLog();
     EXPECT_OK(Administer([](auto& request) {
-      request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+      request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel4);
     }));
     CreateDirectories("/directory", 300);
     Nodes masters = SelectNodes("master");
@@ -224,7 +224,7 @@ TEST_F(RestoreDataTest, RaisingTheLevelKeepsTheReplicasOfTheLastGoodBackup) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   RecoverAfterFailedBackup();
   ASSERT_OK(Administer([](auto& request) {
-    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel4);
   }));
   GetWorld().RunFor(30s);
   RestoreBackup();

@@ -419,14 +419,14 @@ TEST_F(RestoreOrderTest, UnconfirmedLeaderLogsADeferredRegistrationOnce) {
               testing::Contains(HasSubstr("registration deferred")).Times(1));
 }
 
-TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAMasterThatAppliesLevel3Late) {
+TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAMasterThatAppliesTheMigrationLate) {
   options_.master.control.initial_feature_level = kFeatureLevel2;
   StartCluster(1);
   const Nodes masters = SelectNodes("master");
   ServerNode* follower = masters[masters.front() == cluster_->FindLeader() ? 1 : 0];
   const SimulatedDisk::Image level_2_image = follower->disks.front()->SaveImage();
   ASSERT_OK(Administer([](auto& request) {
-    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel3);
+    request.mutable_raise_feature_level()->set_feature_level(kFeatureLevel4);
   }));
   ServerNode* formatted_server = SelectNodes().back();
   CutPower(SelectNodes(""));
@@ -438,7 +438,7 @@ TEST_F(RestoreOrderTest, FormattedServerDoesNotConfirmAMasterThatAppliesLevel3La
   StartNodes(masters);
   GetWorld().RunFor(10s);
 
-  ASSERT_EQ(follower->master->GetState()->GetClusterState().GetFeatureLevel(), kFeatureLevel3);
+  ASSERT_EQ(follower->master->GetState()->GetClusterState().GetFeatureLevel(), kFeatureLevel4);
   EXPECT_FALSE(CheckAdmitsQueries(follower->master->GetController()->GetRestoreState()).ok());
 }
 

@@ -1,4 +1,6 @@
 // Wrong clocks on a minority of the masters, while the others are not all running.
+#include <gmock/gmock.h>
+
 #include "client/client_context.h"
 #include "protocol/chunkserver_methods.h"
 #include "simulation/harness/control_fixture.h"
