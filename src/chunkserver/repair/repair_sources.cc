@@ -81,12 +81,16 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t 
     }
     uint64_t unreadable_end = end;
     absl::StatusOr<Buffer> part =
-        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
+        co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end,
+                            /*retries_failing_sources=*/!decoder_);
     if (absl::IsDataLoss(part.status()) && decoder_) {
       // The fetches of the decoder need ingress permits of their own.
       ingress_permit.reset();
       continuation_slot.reset();
       part = co_await DecodePrefix(offset, unreadable_end - offset);
+      if (!part.ok() && has_skipped_source_) {
+        part = co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
+      }
     }
     CO_RETURN_IF_ERROR(part.status());
     parts.push_back(*std::move(part));
@@ -124,7 +128,8 @@ absl::Status RepairSources::ClassifyError(const absl::Status& status) const {
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
                                                        RateLimiter::Permit& ingress_permit,
-                                                       uint64_t& unreadable_end) {
+                                                       uint64_t& unreadable_end,
+                                                       bool retries_failing_sources) {
   absl::Status last_error = absl::NotFoundError("every source lacks the replica");
   // A source that is failing, or fails now, is appended to this list for one late attempt.
   std::vector<Source*> attempts;
@@ -146,7 +151,7 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
       if (!IsTransient(last_error)) continue;
     }
     has_skipped_source_ = true;
-    if (!is_late_attempt) attempts.push_back(&source);
+    if (!is_late_attempt && retries_failing_sources) attempts.push_back(&source);
   }
   co_return absl::DataLossError(
       absl::StrFormat("no source supplies the block: chunk_id=%016x offset=%d last_error=%s",

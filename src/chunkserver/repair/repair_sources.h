@@ -50,7 +50,7 @@ class RepairSources {
   // A fetch then fails once its source has been silent for `timeout`; see CallOptions.
   void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
 
-  // Makes `decoder` the last source of ReadRange().
+  // Makes `decoder` a source of ReadRange(), which only the failing sources follow.
   void SetDecoder(Decoder decoder) { decoder_ = std::move(decoder); }
 
   // A read that needs a file whose records occupy more than `max_file_bytes` fails as transient.
@@ -113,7 +113,8 @@ class RepairSources {
   // lower `unreadable_end` to the next offset at which it may.
   Task<absl::StatusOr<Buffer>> ReadPrefix(uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
-                                          uint64_t& unreadable_end);
+                                          uint64_t& unreadable_end,
+                                          bool retries_failing_sources = true);
   Task<absl::StatusOr<Buffer>> ReadLocal(std::shared_ptr<ReplicaFile> file, uint64_t offset,
                                          uint64_t length, uint64_t& unreadable_end);
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,

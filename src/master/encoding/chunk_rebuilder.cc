@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <memory>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -24,10 +26,15 @@ constexpr size_t kMaxBlockedCount = 256;
 constexpr size_t kDestinationSampleCount = 64;
 // The rate of a task is fixed, so a slow one would outlast the others and prolong the repair.
 constexpr double kMinRateFraction = 0.7;
-// A cold stripe is urgent once its margin is below its parity count divided by this.
-constexpr int kUrgentMarginDivisor = 4;
+// One in this many attempts gives up a preference that may have caused the failure of the others.
+constexpr uint32_t kFallbackPeriod = 3;
+constexpr size_t kMaxFailedDestinationCount = 8;
 constexpr Duration kMinBackoff = 1s;
 constexpr Duration kMaxBackoff = 10min;
+
+bool IsFallbackAttempt(uint32_t attempt_count) {
+  return (attempt_count + 1) % kFallbackPeriod == 0;
+}
 
 }  // namespace
 
@@ -62,18 +69,24 @@ ChunkRebuilder::Attempts ChunkRebuilder::GetAttempts(ChunkId chunk_id) const {
   return entry == attempts_.end() ? Attempts() : entry->second;
 }
 
+size_t ChunkRebuilder::CountAbsentMembers(ChunkId chunk_id) const {
+  const auto member = outages_.GetMembers().find(chunk_id);
+  return member == outages_.GetMembers().end()
+             ? 0
+             : outages_.CountAbsentMembers(member->second.stripe_id);
+}
+
+bool ChunkRebuilder::IsAttemptDue(ChunkId chunk_id) const {
+  const Attempts attempts = GetAttempts(chunk_id);
+  return attempts.next_time <= context_.GetTime() ||
+         (attempts.next_time != kNoDeadline &&
+          CountAbsentMembers(chunk_id) < attempts.absent_count);
+}
+
 bool ChunkRebuilder::NeedsRebuild(const Candidate& candidate) const {
-  const ChunkId chunk_id = candidate.chunk_id;
-  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
-  const bool is_lost = term_.GetTracker().GetLostChunkIds().contains(chunk_id);
-  if (!candidate.is_urgent) return is_lost && !term_.GetMonitor().IsRepairHeld();
-  // A last replica is repaired once the others are overdue, so a chunk without any waits no longer.
-  return is_lost || std::ranges::all_of(
-                        context_.GetChunks().GetReplicas(chunk_id), [&](const Replica& replica) {
-                          return replica.state == ReplicaState::kMissing ||
-                                 context_.GetCatalog().GetDisk(replica.disk_index).condition >=
-                                     DiskCondition::kOverdue;
-                        });
+  return context_.GetChunks().FindChunk(candidate.chunk_id) != nullptr &&
+         (candidate.is_urgent || !term_.GetMonitor().IsRepairHeld()) &&
+         term_.GetTracker().IsChunkAbandoned(candidate.chunk_id, candidate.is_urgent);
 }
 
 Task<std::vector<ChunkRebuilder::Candidate>> ChunkRebuilder::ListCandidates() {
@@ -102,7 +115,9 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
                         chunk_ids,
                         [&](ChunkId chunk_id) {
                           return context_.GetChunks().FindChunk(chunk_id) == nullptr ||
-                                 SelectSources(chunk_id, /*attempt_count=*/0).empty();
+                                 SelectSources(chunk_id, /*attempt_count=*/0,
+                                               /*includes_failing_disks=*/true)
+                                     .empty();
                         }) > stripe.parity_count) {
     return;
   }
@@ -110,9 +125,8 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
     if (GetAttempts(chunk_id).next_time == kNoDeadline) ++margin;
   }
   for (const ChunkId chunk_id : chunk_ids) {
-    const Candidate candidate = {
-        margin, chunk_id, !stripe.IsCold() || kUrgentMarginDivisor * margin < stripe.parity_count};
-    if (GetAttempts(chunk_id).next_time > context_.GetTime() || !NeedsRebuild(candidate)) continue;
+    const Candidate candidate = {margin, chunk_id, !stripe.IsCold() || margin < kMinSafeMargin};
+    if (!IsAttemptDue(chunk_id) || !NeedsRebuild(candidate)) continue;
     candidates.push_back(candidate);
     ++margin;
   }
@@ -177,7 +191,12 @@ void ChunkRebuilder::StartTask(const Candidate& candidate, RepairTask task,
                                uint64_t bytes_per_second) {
   task.bytes_per_second = bytes_per_second;
   task.rate_fraction = GetRebuildFraction();
-  attempts_[candidate.chunk_id].next_time = kNoDeadline;
+  Attempts& attempts = attempts_[candidate.chunk_id];
+  attempts.next_time = kNoDeadline;
+  attempts.absent_count = CountAbsentMembers(candidate.chunk_id);
+  if (attempts.destinations.size() == kMaxFailedDestinationCount)
+    attempts.destinations.erase(attempts.destinations.begin());
+  attempts.destinations.push_back(task.destination.value());
   ++running_count_;
   term_.GetStripeSpreads().RecordCopy(candidate.chunk_id, task.destination.value());
   tasks_.Spawn(RunTask(candidate, std::move(task)));
@@ -206,12 +225,21 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
   if (!NeedsRebuild(candidate)) return std::nullopt;
   const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id);
   if (stripe == nullptr) return std::nullopt;
-  const uint32_t attempt_count = GetAttempts(chunk_id).count;
-  const auto layout = std::make_shared<proto::StripeLayout>(BuildStripeLayout(
-      context_.GetState(), *stripe,
-      [&](ChunkId member_id) { return SelectSources(member_id, attempt_count); }));
-  const DiskList holders = SelectSources(chunk_id, attempt_count);
-  const std::optional<DiskIndex> destination = ChooseDestination(candidate, holders, attempt_count);
+  const Attempts attempts = GetAttempts(chunk_id);
+  const uint32_t attempt_count = attempts.count;
+  // Each such disk delays the task, and the copies that are tried from it hold its whole rate.
+  bool includes_failing_disks = candidate.is_urgent && IsFallbackAttempt(attempt_count);
+  const auto select_sources = [&](ChunkId member_id) {
+    return SelectSources(member_id, attempt_count, includes_failing_disks);
+  };
+  const auto layout = std::make_shared<proto::StripeLayout>(
+      BuildStripeLayout(context_.GetState(), *stripe, select_sources));
+  if (!CanDecodeMember(*layout, chunk_id)) {
+    includes_failing_disks = true;
+    *layout = BuildStripeLayout(context_.GetState(), *stripe, select_sources);
+  }
+  const DiskList holders = select_sources(chunk_id);
+  const std::optional<DiskIndex> destination = ChooseDestination(candidate, holders, attempts);
   if (!destination || !CanDecodeMember(*layout, chunk_id)) return std::nullopt;
   if (stripe->IsCold() && attempt_count == 0) RemoveSpareSources(*layout, chunk_id);
   const size_t input_count = stripe->GetDataChunkIds().size();
@@ -229,7 +257,8 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
                         /*offset=*/0, input_count, /*output_count=*/1)};
 }
 
-DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count) const {
+DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count,
+                                       bool includes_failing_disks) const {
   DiskList disks = ListGoodDisks(context_, chunk_id);
   if (!disks.empty()) {
     std::swap(disks.front(), disks[context_.runtime.GetRandomBelow(disks.size())]);
@@ -237,7 +266,11 @@ DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count)
   }
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     const DiskIndex disk = replica.disk_index;
-    if (context_.GetCatalog().GetDisk(disk).IsReadable() && std::ranges::count(disks, disk) == 0) {
+    const DiskView& view = context_.GetCatalog().GetDisk(disk);
+    const bool is_failing =
+        view.condition != DiskCondition::kHealthy && !view.is_reconciling && !view.is_source_only;
+    if (view.IsReadable() && (includes_failing_disks || !is_failing) &&
+        std::ranges::count(disks, disk) == 0) {
       disks.push_back(disk);
     }
   }
@@ -264,46 +297,68 @@ void ChunkRebuilder::RemoveSpareSources(proto::StripeLayout& layout, ChunkId chu
   }
 }
 
-std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& candidate,
-                                                           const DiskList& holders,
-                                                           uint32_t attempt_count) const {
+DiskList ChunkRebuilder::ListDestinations(const Candidate& candidate,
+                                          const DiskList& holders) const {
   const DiskCatalog& catalog = context_.GetCatalog();
-  const ChunkId chunk_id = candidate.chunk_id;
-  // Repair in place preserves the copyset.
-  for (const DiskIndex disk : holders) {
-    if (attempt_count == 0 && catalog.GetDisk(disk).IsWritable()) return disk;
-  }
-  // Like a last replica, an urgent member may use the reserve of a full disk.
+  const auto has_space = [&](DiskIndex disk) {
+    const DiskView& view = catalog.GetDisk(disk);
+    return view.IsWritable() ||
+           (view.IsInService() &&
+            view.available_bytes > context_.GetChunks().FindChunk(candidate.chunk_id)->length);
+  };
+  // A repair in place may use the reserve of a full disk, because it frees as much as it takes.
+  DiskList destinations;
+  std::ranges::copy_if(holders, std::back_inserter(destinations), has_space);
+  // Like a last replica, an urgent member may use any reserve.
   std::vector<DiskIndex> reserve_disks;
   if (candidate.is_urgent && catalog.GetWritableDisks().empty()) {
     for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
-      const DiskView& view = catalog.GetDisk(disk);
-      if (view.IsInService() && view.is_full &&
-          view.available_bytes > context_.GetChunks().FindChunk(chunk_id)->length) {
-        reserve_disks.push_back(disk);
-      }
+      if (has_space(disk)) reserve_disks.push_back(disk);
     }
   }
   const std::vector<DiskIndex>& disks =
       catalog.GetWritableDisks().empty() ? reserve_disks : catalog.GetWritableDisks();
-  if (disks.empty()) return std::nullopt;
-  DiskList candidates(std::min(disks.size(), kDestinationSampleCount));
+  if (disks.empty()) return destinations;
   // A stripe may have room in only one rack, so a small cluster offers every disk.
+  const size_t sample_count = std::min(disks.size(), kDestinationSampleCount);
   const size_t first_index = context_.runtime.GetRandomBelow(disks.size());
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    candidates[index] =
-        disks[(first_index + index * disks.size() / candidates.size()) % disks.size()];
+  for (size_t index = 0; index < sample_count; ++index) {
+    destinations.push_back(
+        disks[(first_index + index * disks.size() / sample_count) % disks.size()]);
   }
-  const DiskList conflicts = term_.GetStripeSpreads().FindConflicts(chunk_id, {}, candidates);
+  return destinations;
+}
+
+std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& candidate,
+                                                           const DiskList& holders,
+                                                           const Attempts& attempts) const {
+  const ChunkId chunk_id = candidate.chunk_id;
+  DiskList destinations = ListDestinations(candidate, holders);
+  if (destinations.empty()) return std::nullopt;
+  // Less is better. The fault may be that of the disk's server or uplink.
+  const CopySpread failed_racks = context_.GetCatalog().GetSpread(attempts.destinations);
+  const auto rate_failures = [&](DiskIndex disk) {
+    return std::ranges::count(attempts.destinations, disk) +
+           (failed_racks.HasRack(context_.GetCatalog().GetDisk(disk).rack) ? 1 : 0);
+  };
+  if (IsFallbackAttempt(attempts.count)) {
+    const auto min_rating = rate_failures(std::ranges::min(destinations, {}, rate_failures));
+    const auto failed_disks = std::ranges::remove_if(
+        destinations, [&](DiskIndex disk) { return rate_failures(disk) > min_rating; });
+    destinations.erase(failed_disks.begin(), failed_disks.end());
+  }
+  const DiskList conflicts = term_.GetStripeSpreads().FindConflicts(chunk_id, {}, destinations);
   const ColdOccupancy occupancy = term_.GetStripeSpreads().GetColdOccupancy(chunk_id);
-  const bool may_crowd_rack =
-      candidate.may_crowd_rack &&
+  const bool is_cold =
       context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
-  return std::ranges::max(candidates, {}, [&](DiskIndex disk) {
-    return std::pair(
-        std::ranges::count(conflicts, disk) == 0 ||
-            (may_crowd_rack && occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1}),
-        GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));
+  return std::ranges::max(destinations, {}, [&](DiskIndex disk) {
+    // Repair in place preserves the copyset, and reuses the intact blocks.
+    const bool is_holder = std::ranges::count(holders, disk) > 0;
+    const bool has_spread = std::ranges::count(conflicts, disk) == 0 || (is_holder && !is_cold);
+    const bool may_crowd_rack = candidate.may_crowd_rack && is_cold &&
+                                occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1};
+    return std::tuple(has_spread || may_crowd_rack, has_spread && is_holder, -rate_failures(disk),
+                      GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));
   });
 }
 

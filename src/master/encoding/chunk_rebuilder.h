@@ -11,9 +11,9 @@
 
 namespace rackfs {
 
-// Gives each lost or overdue member of a committed stripe one good replica, through a repair task
-// that decodes it. Ordinary repair then adds any other copies. The stripes with the lowest margin
-// go first; see StripeOutages.
+// Gives each abandoned member of a committed stripe one good replica, through a repair task that
+// decodes it; see RedundancyTracker::IsChunkAbandoned(). Ordinary repair then adds any other
+// copies. The stripes with the lowest margin go first; see StripeOutages.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it, and it must
 // outlive its call.
@@ -30,6 +30,10 @@ class ChunkRebuilder {
     ExponentialBackoff delays;
     // kNoDeadline while one is running.
     TimePoint next_time = TimePoint::min();
+    // The absent members of the stripe at the start of the latest one.
+    size_t absent_count = 0;
+    // Of the latest ones, which have failed if the member is still absent.
+    DiskList destinations;
   };
 
   struct Candidate {
@@ -44,6 +48,9 @@ class ChunkRebuilder {
 
   double GetRebuildFraction() const;
   Attempts GetAttempts(ChunkId chunk_id) const;
+  size_t CountAbsentMembers(ChunkId chunk_id) const;
+  // False during an attempt and its backoff. The return of another member ends a backoff.
+  bool IsAttemptDue(ChunkId chunk_id) const;
   // True if no replica of the absent member can be expected soon.
   bool NeedsRebuild(const Candidate& candidate) const;
   // Returns a bounded number of the most urgent members, ordered by margin.
@@ -59,12 +66,16 @@ class ChunkRebuilder {
   Task<> RunTask(Candidate candidate, RepairTask task);
   // Returns nullopt if too few members are readable, or no disk is writable.
   std::optional<RepairTask> PlanTask(const Candidate& candidate) const;
-  // The first attempt reads one good replica of a member. Later ones may read all its replicas.
-  DiskList SelectSources(ChunkId chunk_id, uint32_t attempt_count) const;
+  // The first attempt reads one good replica of a member. Later ones may read all its replicas,
+  // but those on disks that fail requests only with `includes_failing_disks`.
+  DiskList SelectSources(ChunkId chunk_id, uint32_t attempt_count,
+                         bool includes_failing_disks) const;
   // Keeps the sources of only as many members as decoding needs, by their free rates.
   void RemoveSpareSources(proto::StripeLayout& layout, ChunkId chunk_id) const;
+  // Returns those of `holders` that have space, and a sample of the other possible destinations.
+  DiskList ListDestinations(const Candidate& candidate, const DiskList& holders) const;
   std::optional<DiskIndex> ChooseDestination(const Candidate& candidate, const DiskList& holders,
-                                             uint32_t attempt_count) const;
+                                             const Attempts& attempts) const;
   uint64_t GetAvailableRate(const ResourceList& resources) const;
 
   LeaderTerm& term_;

@@ -94,6 +94,18 @@ TEST_P(LinuxDiskTest, ListsRenamesAndRemovesEntries) {
   EXPECT_LE(space.available_bytes, space.capacity_bytes);
 }
 
+TEST_P(LinuxDiskTest, SyncFailsWhileThePathDoesNotNameTheFile) {
+  const std::shared_ptr<File> file =
+      Await(disk_->OpenFile("data", {.mode = OpenMode::kCreateNew, .requires_link = true})).value();
+  ASSERT_OK(Await(file->Sync()));
+  std::filesystem::rename(root_ + "/data", root_ + "/moved");
+  EXPECT_TRUE(absl::IsNotFound(Await(file->Sync())));
+  CreateFile("data");
+  EXPECT_TRUE(absl::IsNotFound(Await(file->WriteAndSync(0, {Buffer::CopyFrom("bytes")}))));
+  std::filesystem::rename(root_ + "/moved", root_ + "/data");
+  EXPECT_OK(Await(file->Sync()));
+}
+
 TEST_P(LinuxDiskTest, ErrorsCarryTheCodeThePathAndErrno) {
   const absl::Status missing = Await(disk_->OpenFile("missing", {})).status();
   EXPECT_TRUE(absl::IsNotFound(missing));

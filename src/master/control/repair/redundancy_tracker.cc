@@ -176,6 +176,22 @@ bool RedundancyTracker::IsChunkMovable(ChunkId chunk_id) const {
   return !HasPendingWork(chunk_id) && IsFullyReplicated(copies, disks);
 }
 
+bool RedundancyTracker::IsChunkAbandoned(ChunkId chunk_id, bool is_urgent) const {
+  if (lost_chunk_ids_.contains(chunk_id)) return true;
+  // Damaged replicas on working disks are merged first, which fails if the chunk is lost.
+  bool has_abandoned_disk = false;
+  for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
+    const DiskView& view = context_.GetCatalog().GetDisk(replica.disk_index);
+    const bool is_working =
+        view.condition == DiskCondition::kHealthy || (view.is_reconciling && !view.is_evacuated);
+    const bool is_abandoned = (!is_working && !view.IsMember()) ||
+                              (is_urgent && view.condition >= DiskCondition::kOverdue);
+    if (!is_abandoned && replica.state == ReplicaState::kGood) return false;
+    has_abandoned_disk |= is_abandoned;
+  }
+  return has_abandoned_disk;
+}
+
 bool RedundancyTracker::HasPendingWork(ChunkId chunk_id) const {
   return moves_.contains(chunk_id) || busy_chunk_ids_.contains(chunk_id);
 }

@@ -73,6 +73,11 @@ class RedundancyTracker {
   // The chunks whose latest assessment is kLost, including those that no file uses.
   const absl::btree_set<ChunkId>& GetLostChunkIds() const { return lost_chunk_ids_; }
 
+  // True if repair neither expects a good replica of the chunk to return nor can copy one: it is
+  // lost, or its good replicas are on draining or evacuated disks that do not work. If `is_urgent`,
+  // it does not wait for overdue disks either. The chunk must exist.
+  bool IsChunkAbandoned(ChunkId chunk_id, bool is_urgent = false) const;
+
   const StripeOutages& GetStripeOutages() const { return stripe_outages_; }
   StripeOutages& GetStripeOutages() { return stripe_outages_; }
 
