@@ -110,9 +110,10 @@ bool LivenessMonitor::IsHeardByPeer(ServerIndex server_index) const {
 }
 
 bool LivenessMonitor::HasConfirmedPeer() const {
-  return std::ranges::any_of(peer_views_, [&](const auto& entry) {
+  return !IsIsolated() && std::ranges::any_of(peer_views_, [&](const auto& entry) {
     const std::optional<proto::ConfirmedHistory>& history = entry.second.confirmed_history;
-    return history && entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
+    return history && entry.second.request_time > isolation_time_ &&
+           entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
            history->history_id() == context_.GetClusterState().GetHistoryId() &&
            history->history_version() == context_.GetHistoryVersion();
   });
@@ -176,9 +177,14 @@ Task<> LivenessMonitor::RefreshPeriodically() {
   }
 }
 
+bool LivenessMonitor::IsIsolated() const {
+  return runtime_.GetTime() - majority_contact_time_ > kIsolationTimeout;
+}
+
 // The other masters may have committed changes without this one, and returned with old disks.
 void LivenessMonitor::CheckIsolation() {
-  if (runtime_.GetTime() - majority_contact_time_ <= kIsolationTimeout) return;
+  if (!IsIsolated()) return;
+  isolation_time_ = runtime_.GetTime();
   isolation_listening_time_ = listening_time_ + 1ns;
   RestoreEvidence& evidence = context_.GetRestoreEvidence();
   evidence.confirmed_history_version.reset();
@@ -339,6 +345,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     fresh_views.push_back(&view->second);
   }
   const size_t majority = members.size() / 2 + 1;
+  CheckIsolation();
   if (fresh_views.size() + 1 >= majority) majority_contact_time_ = runtime_.GetTime();
   AdoptPeerSilences(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
@@ -423,7 +430,7 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   view.set_max_feature_level(kMaxFeatureLevel);
   view.mutable_unreliable_server_indexes()->Add(local_unreliable_servers_.begin(),
                                                 local_unreliable_servers_.end());
-  if (AllowsChanges(context_.GetRestoreState())) {
+  if (AllowsChanges(context_.GetRestoreState()) && !IsIsolated()) {
     view.mutable_confirmed_history()->set_history_id(context_.GetClusterState().GetHistoryId());
     view.mutable_confirmed_history()->set_history_version(context_.GetHistoryVersion());
   }

@@ -108,6 +108,7 @@ class LivenessMonitor {
   HeartbeatReceiver& GetReceiver() { return receiver_; }
 
   // True if a server quorum has confirmed the current history of this master to a running peer.
+  // A report from before the end of this master's last isolation does not count.
   bool HasConfirmedPeer() const;
 
   // True if a heartbeat of the server has arrived since this master was last cut off from a
@@ -135,6 +136,7 @@ class LivenessMonitor {
   };
 
   Task<> RefreshPeriodically();
+  bool IsIsolated() const;
   void CheckIsolation();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
@@ -163,8 +165,10 @@ class LivenessMonitor {
   Duration listening_time_{};
   // When `listening_time_` was read.
   TimePoint collection_time_;
-  // The last refresh with recent views of a majority, and `listening_time_` at the last isolation.
+  // The last refresh with recent views of a majority.
   TimePoint majority_contact_time_;
+  // The last refresh that found this master isolated, and `listening_time_` at that refresh.
+  TimePoint isolation_time_ = TimePoint::min();
   Duration isolation_listening_time_{};
   // These four are indexed by ServerIndex.
   std::vector<HeartbeatReceiver::Arrival> arrivals_;
