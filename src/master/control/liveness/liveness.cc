@@ -243,10 +243,7 @@ void LivenessMonitor::AccountInterval(ServerIndex server_index,
   const Duration missed_time = interval < settings_.GetSuspectTimeout()
                                    ? arrival.missed_time - arrivals_[server_index].missed_time
                                    : interval;
-  const bool is_excused =
-      missed_time > Duration() &&
-      context_.GetClusterState().GetServers().GetServer(server_index).maintenance_until_unix_ms >
-          GetClusterTimeMs();
+  const bool is_excused = missed_time > Duration() && IsAbsenceExcused(server_index, interval);
   reliability_.AddInterval(server_index, interval, is_excused ? Duration() : missed_time);
   if (is_excused) return;
 
@@ -256,6 +253,12 @@ void LivenessMonitor::AccountInterval(ServerIndex server_index,
           : std::min({interval, GetMajoritySilence(server_index), settings_.dead_timeout});
   Duration& balance = outage_balances_[server_index];
   balance = std::clamp(balance + change, Duration(), 2 * settings_.dead_timeout);
+}
+
+bool LivenessMonitor::IsAbsenceExcused(ServerIndex server_index, Duration interval) const {
+  const ServerRecord& server = context_.GetClusterState().GetServers().GetServer(server_index);
+  return server.maintenance_until_unix_ms > GetClusterTimeMs() ||
+         GetTimeSinceZoneOutage(server.zone) <= interval;
 }
 
 void LivenessMonitor::PublishServerCounts() {

@@ -142,6 +142,8 @@ class LivenessMonitor {
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
   // Accounts for the interval between the stored arrival of the server and `arrival`.
   void AccountInterval(ServerIndex server_index, const HeartbeatReceiver::Arrival& arrival);
+  // True if the server is in maintenance, or its zone was down within the last `interval`.
+  bool IsAbsenceExcused(ServerIndex server_index, Duration interval) const;
   void PublishServerCounts();
   void RequestPeerViews(const std::vector<MemberStatus>& members);
   Task<> FetchPeerView(Member member);

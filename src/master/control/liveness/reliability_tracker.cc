@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/control/liveness/mass_fault.h"
+#include "master/control/liveness/zone_outages.h"
 
 namespace rackfs {
 namespace {
@@ -34,7 +35,11 @@ std::vector<ServerIndex> ReliabilityTracker::ListUnreliableServers(const ServerT
   const auto is_affected = [&](ServerIndex index) {
     return index < balances_.size() && balances_[index] >= threshold / 2;
   };
-  if (!unreliable_servers.empty() && IsMassFault(servers, mass_fraction, is_affected)) return {};
+  if (unreliable_servers.empty() || IsMassFault(servers, mass_fraction, is_affected)) return {};
+  const std::vector<std::string> affected_zones = ListDownZones(servers, is_affected);
+  std::erase_if(unreliable_servers, [&](ServerIndex index) {
+    return std::ranges::binary_search(affected_zones, servers.GetServer(index).zone);
+  });
   return unreliable_servers;
 }
 

@@ -20,7 +20,8 @@ class ReliabilityTracker {
   // The server was absent for `missed_time` of the `interval` since the previous call for it.
   void AddInterval(ServerIndex server_index, Duration interval, Duration missed_time);
 
-  // Returns none while so many servers have half of that balance that IsMassFault() holds. The
+  // Returns none while so many servers have half of that balance that IsMassFault() holds, and
+  // none of a zone that ListDownZones() lists for those servers. The
   // margin covers the start and the end of a common fault, which the servers do not pass together.
   std::vector<ServerIndex> ListUnreliableServers(const ServerTable& servers,
                                                  double mass_fraction) const;

@@ -434,8 +434,14 @@ void ServerMonitor::UpdateZoneOutages() {
   std::vector<std::string> zones = ListDownZones(context_.GetServers(), [&](ServerIndex index) {
     return context_.liveness.GetLocalSilence(index) >= context_.settings.GetSuspectTimeout();
   });
-  for (const std::string& zone : zones)
-    context_.liveness.RecordZoneOutage(zone, context_.GetTime());
+  // Neither a short outage nor one of the leader's own link earns the zone a grace period.
+  const auto is_overdue = [&](ServerIndex index) {
+    return GetConfirmedSilence(index) >= context_.settings.GetOverdueTimeout();
+  };
+  if (!zones.empty()) {
+    for (const std::string& zone : ListDownZones(context_.GetServers(), is_overdue))
+      context_.liveness.RecordZoneOutage(zone, context_.GetTime());
+  }
   if (zones == down_zones_) return;
   down_zones_ = std::move(zones);
   spdlog::warn("the zones that are down have changed: zones=[{}]",

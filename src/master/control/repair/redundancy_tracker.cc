@@ -312,10 +312,9 @@ void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRe
   if (!destination) {
     destination = advisor_.ReserveDestination(chunk_id, source, request->avoided_destination);
   }
-  if (request->priority != RepairPriority::kDrain &&
-      request->priority != RepairPriority::kRebalance) {
-    return;
-  }
+  // A replica that can be read is worth more than a copy that crowds its stripe, also if its disk
+  // is evacuated.
+  if (ListGoodDisks(context_, chunk_id).empty()) return;
   if (vacated_disks_.empty()) {
     placement_time_ = context_.GetTime() + kPlacementInterval +
                       kPlacementIntervalPerChunk * queue_.GetChunkCount();
