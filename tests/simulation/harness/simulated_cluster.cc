@@ -177,10 +177,11 @@ Task<absl::Status> SimulatedCluster::StartMaster(ServerNode& node) {
 }
 
 Task<absl::Status> SimulatedCluster::StartChunkserver(ServerNode& node) {
+  const auto host = options_.reported_hosts.try_emplace(node.GetName(), node.GetName()).first;
   const ChunkserverOptions options{.name = node.GetName(),
                                    .rack = node.host->GetRack(),
                                    .zone = node.zone,
-                                   .host = node.GetName(),
+                                   .host = host->second,
                                    .address = GetAddress(node),
                                    .cluster_id = kClusterId,
                                    .master_addresses = GetMasterAddresses(),

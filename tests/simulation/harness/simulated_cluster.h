@@ -22,6 +22,8 @@ struct SimulatedClusterOptions {
   size_t rack_count = 5;
   size_t chunkservers_per_rack = 2;
   size_t disks_per_chunkserver = 1;
+  // The chunkservers that register with the name of another host than their own.
+  std::map<std::string, std::string> reported_hosts;
   // Unless this is zero, the chunkservers of rack N are in zone N % zone_count.
   size_t zone_count = 0;
   bool use_encryption = true;

@@ -259,6 +259,9 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server,
   const size_t open_chunk_count = context_.GetChunks().GetInventory(disk_index).open_slots.size();
 
   DiskView view = {.rack = record.rack_index, .server = disk.server_index};
+  view.host =
+      host_numbers_.try_emplace({record.rack_index, record.host_index}, host_numbers_.size())
+          .first->second;
   if (!record.zone.empty()) view.zone = record.zone_index;
   if (record.host_index < host_server_counts_.size()) {
     view.host_server_count = std::max(1U, host_server_counts_[record.host_index]);

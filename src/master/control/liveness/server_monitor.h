@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "master/control/liveness/server_registrar.h"
 #include "proto/administration.pb.h"
@@ -132,6 +133,8 @@ class ServerMonitor {
   size_t probed_index_ = 0;
   std::vector<DiskTimes> disk_times_;
   std::vector<uint32_t> host_server_counts_;
+  // The values of DiskView::host.
+  absl::flat_hash_map<std::pair<RackIndex, HostIndex>, uint32_t> host_numbers_;
   bool is_ready_ = false;
   bool is_repair_held_ = false;
   bool can_drain_unreliable_servers_ = false;

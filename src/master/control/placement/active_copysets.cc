@@ -106,11 +106,11 @@ absl::StatusOr<ActiveCopysets::Placement> ActiveCopysets::ChooseNewSet(
   absl::flat_hash_map<ServerIndex, size_t> set_counts;
   for (const Entry& entry : std::span(entries_).first(base_count_)) {
     if (entry.remaining_bytes <= 0) continue;
-    for (const DiskIndex disk : entry.disks) ++set_counts[catalog_.GetDisk(disk).server];
+    for (const DiskIndex disk : entry.disks) ++set_counts[catalog_.GetDisk(disk).GetHost()];
   }
   const auto has_spare_servers = [&](const DiskList& disks) {
     return std::ranges::all_of(disks, [&](DiskIndex disk) {
-      return set_counts[catalog_.GetDisk(disk).server] < kMaxBaseSetsPerServer;
+      return set_counts[catalog_.GetDisk(disk).GetHost()] < kMaxBaseSetsPerServer;
     });
   };
   return policy_.ChooseAcceptedPlacement(avoided_disks, std::nullopt, has_spare_servers,

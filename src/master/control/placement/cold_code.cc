@@ -26,8 +26,10 @@ constexpr size_t kDiskChoiceCount = 3;
 constexpr size_t kMaxSampleCount = 64;
 
 absl::Status DescribeShortage(const ColdTopology& topology) {
-  const std::string found = absl::StrFormat("the cluster has %d servers in %d racks",
-                                            topology.GetServerCount(), topology.GetRackCount());
+  const std::string found =
+      absl::StrFormat("the cluster has %d servers%s in %d racks", topology.GetServerCount(),
+                      topology.HasSharedHost() ? " (the chunkservers of a host count as one)" : "",
+                      topology.GetRackCount());
   if (topology.HasZones()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "no safe code fits the cold class: %s and %d zones, and needs 12 servers besides those of "
@@ -48,9 +50,10 @@ ColdTopology::ColdTopology(const DiskCatalog& catalog,
   for (DiskIndex index = 0; index < catalog.GetDiskCount(); ++index) {
     const DiskView& disk = catalog.GetDisk(index);
     if (disk.condition == DiskCondition::kExpired || disk.is_draining || is_excluded(index) ||
-        !servers.insert(disk.server).second) {
+        !servers.insert(disk.GetHost()).second) {
       continue;
     }
+    has_shared_host_ |= disk.host_server_count > 1;
     if (zones_[disk.GetDomain().GetZoneKey()][disk.rack]++ == 0) ++rack_count_;
     has_named_zone_ |= disk.zone.has_value();
   }

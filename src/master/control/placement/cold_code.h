@@ -30,7 +30,8 @@ struct ColdCode {
 };
 
 // The servers that can hold members of cold stripes, by zone and rack. Dead disks count until they
-// expire, so that an outage does not weaken the stripes that are created during it.
+// expire, so that an outage does not weaken the stripes that are created during it. The
+// chunkservers of one host count as one server.
 class ColdTopology {
  public:
   explicit ColdTopology(
@@ -40,6 +41,7 @@ class ColdTopology {
   size_t GetServerCount() const { return server_count_; }
   size_t GetRackCount() const { return rack_count_; }
   size_t GetZoneCount() const { return zones_.size(); }
+  bool HasSharedHost() const { return has_shared_host_; }
   bool HasZones() const { return has_named_zone_ && zones_.size() > 1; }
 
   // Returns the members that fit on distinct servers, with `spares_rack` after the loss of the rack
@@ -52,6 +54,7 @@ class ColdTopology {
   size_t server_count_ = 0;
   size_t rack_count_ = 0;
   bool has_named_zone_ = false;
+  bool has_shared_host_ = false;
   // Of FitsStripe(), by the two limits.
   mutable absl::btree_map<std::pair<size_t, size_t>, size_t> position_counts_;
 };

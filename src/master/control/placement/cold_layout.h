@@ -10,7 +10,7 @@
 
 namespace rackfs {
 
-// Assigns one disk to each member of a cold stripe, on distinct servers and within the limits for a
+// Assigns one disk to each member of a cold stripe, on distinct hosts and within the limits for a
 // rack and a zone. Performs no I/O.
 //
 // Lifetime: `catalog` must outlive it.

@@ -9,7 +9,7 @@ ColdExcess ColdOccupancy::ComputeExcess(DiskIndex disk) const {
   size_t rack_count = 0;
   for (const DiskIndex other_disk : disks_) {
     const DiskView& other = catalog_.GetDisk(other_disk);
-    server_count += other.server == view.server ? 1 : 0;
+    server_count += other.GetHost() == view.GetHost() ? 1 : 0;
     zone_count += other.GetDomain().GetZoneKey() == view.GetDomain().GetZoneKey() ? 1 : 0;
     rack_count += other.rack == view.rack ? 1 : 0;
   }

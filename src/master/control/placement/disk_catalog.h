@@ -33,6 +33,8 @@ struct DiskView {
   RackIndex rack = 0;
   std::optional<ZoneIndex> zone;
   ServerIndex server = 0;
+  // Equal for the servers of one host in one rack. If absent, each server has its own host.
+  std::optional<uint32_t> host;
   // The servers that split the bandwidth of this server's host.
   uint32_t host_server_count = 1;
   DiskCondition condition = DiskCondition::kHealthy;
@@ -69,6 +71,8 @@ struct DiskView {
   uint64_t transfer_bandwidth = 0;
 
   FailureDomain GetDomain() const { return {rack, zone}; }
+  // Stripes count the chunkservers of one host as one server, because they fail together.
+  uint32_t GetHost() const { return host.value_or(server); }
   bool IsReadable() const { return is_reachable || is_source_only; }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
   bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }

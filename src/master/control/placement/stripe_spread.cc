@@ -22,9 +22,10 @@ std::vector<size_t> CountServersByDomain(const DiskCatalog& catalog) {
   std::vector<bool> is_counted;
   for (const DiskView& view : catalog.GetDisks()) {
     if (!view.IsMember() || view.is_full) continue;
-    if (view.server >= is_counted.size()) is_counted.resize(2 * size_t{view.server} + 1);
-    if (is_counted[view.server]) continue;
-    is_counted[view.server] = true;
+    const size_t host = view.GetHost();
+    if (host >= is_counted.size()) is_counted.resize(2 * host + 1);
+    if (is_counted[host]) continue;
+    is_counted[host] = true;
     ++counts_by_domain[uses_zones ? view.GetDomain().GetZoneKey() : view.rack];
   }
   std::vector<size_t> counts;
@@ -36,7 +37,7 @@ std::vector<size_t> CountServersByDomain(const DiskCatalog& catalog) {
 
 ServerSet GetServerSet(const DiskCatalog& catalog, std::span<const DiskIndex> disks) {
   ServerSet servers;
-  for (const DiskIndex disk : disks) servers.push_back(catalog.GetDisk(disk).server);
+  for (const DiskIndex disk : disks) servers.push_back(catalog.GetDisk(disk).GetHost());
   std::ranges::sort(servers);
   servers.erase(std::ranges::unique(servers).begin(), servers.end());
   return servers;
@@ -156,7 +157,7 @@ DiskList FindSpreadConflicts(const DiskCatalog& catalog, const StripeOccupancy& 
   std::vector<StripeSpread> spreads;
   StripeSpread best_spread = StripeSpread::kNone;
   for (const DiskIndex disk : candidates) {
-    spreads.push_back(occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).server));
+    spreads.push_back(occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).GetHost()));
     best_spread = std::max(best_spread, spreads.back());
   }
   DiskList conflicts;

@@ -17,7 +17,7 @@ namespace rackfs {
 inline constexpr size_t kMaxStripeDataCount = 64;
 inline constexpr size_t kStripeParityCount = 2;
 
-// The sorted servers of the replicas of one member.
+// The sorted servers of the replicas of one member. Here a server is a DiskView::GetHost().
 using ServerSet = absl::InlinedVector<ServerIndex, kReplicaCount + 1>;
 
 ServerSet GetServerSet(const DiskCatalog& catalog, std::span<const DiskIndex> disks);

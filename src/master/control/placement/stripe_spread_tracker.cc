@@ -201,7 +201,7 @@ bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_dis
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   return stripe == nullptr || GetOccupancy(*stripe, chunk_id)
                                       .RateReplica(GetServerSet(catalog, kept_disks),
-                                                   catalog.GetDisk(destination).server) >=
+                                                   catalog.GetDisk(destination).GetHost()) >=
                                   GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
 }
 

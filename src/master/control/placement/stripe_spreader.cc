@@ -74,7 +74,7 @@ std::optional<ReplicaMove> StripeSpreader::FindMove(const StripeOccupancy& occup
     kept_disks.erase(std::ranges::find(kept_disks, source));
     const ServerSet kept_servers = GetServerSet(catalog, kept_disks);
     const auto get_spread = [&](DiskIndex disk) {
-      return occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).server);
+      return occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).GetHost());
     };
     const StripeSpread spread = get_spread(source);
     if (spread >= target) continue;
