@@ -125,6 +125,9 @@ Task<absl::Status> EncodingJob::StartStripe(proto::StripeCode code,
     parity_length_ = std::max<uint64_t>(parity_length_, record->length);
   }
   CO_ASSIGN_OR_RETURN(parity_disks_, callbacks_.place_parity());
+  if (start.code().storage_class() != proto::STORAGE_CLASS_COLD) {
+    CO_RETURN_IF_ERROR(term_.GetStripeSpreads().CheckReplacement(data_chunk_ids, parity_disks_));
+  }
   ChooseEncoder();
   for (const DiskList& disks : parity_disks_) {
     proto::StartStripe::ParityPlacement& placement = *start.add_parity_placements();
@@ -171,6 +174,12 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
   if (stored_crc32cs != parity_crc32cs_) {
     co_return absl::DataLossError(
         absl::StrFormat("stored parity differs from the encoded parity: stripe_id=%d", stripe_id_));
+  }
+  // Members may have been copied or moved since the start, with regard to their old stripes only.
+  CO_ASSIGN_OR_RETURN(const Stripe* const stripe, FindStripe(context_, stripe_id_));
+  if (!stripe->IsCold()) {
+    CO_RETURN_IF_ERROR(
+        term_.GetStripeSpreads().CheckReplacement(stripe->GetDataChunkIds(), parity_disks_));
   }
   commit.set_holds_replaced_members(callbacks_.should_hold_replaced_members());
   co_return (co_await context_.Propose(std::move(command))).status();

@@ -39,7 +39,8 @@ void DiskCatalog::PutDisk(DiskIndex index, const DiskView& view) {
   const bool has_changed = !stored_view.HasSameState(view) || stored_view.is_full != view.is_full ||
                            stored_view.is_slow != view.is_slow;
   const auto get_membership = [](const DiskView& disk) {
-    return std::tuple(disk.IsMember(), disk.is_full, disk.GetHost(), disk.rack, disk.zone);
+    return std::tuple(disk.IsMember(), disk.is_draining, disk.condition == DiskCondition::kExpired,
+                      disk.is_full, disk.GetHost(), disk.rack, disk.zone);
   };
   if (get_membership(stored_view) != get_membership(view)) ++member_version_;
   const bool has_new_zone = stored_view.zone != view.zone;

@@ -162,7 +162,7 @@ class DiskCatalog {
   // Changes whenever the state, the writability or `is_slow` of a disk changes.
   uint64_t GetVersion() const { return version_; }
 
-  // Changes whenever the members that are not full change, or the location of a disk does.
+  // Changes whenever a disk starts or ceases to be dead, expired, draining or full, or moves.
   uint64_t GetMemberVersion() const { return member_version_; }
 
  private:

@@ -1,6 +1,7 @@
 #include "master/control/placement/stripe_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace rackfs {
@@ -19,10 +20,11 @@ bool IsWorthEncoding(const StripePlan& plan) { return plan.is_required || plan.r
 }  // namespace
 
 std::optional<StripePlan> StripePlanner::AddPlan(const StripePlan& plan) {
-  auto group =
-      std::ranges::find_if(groups_, [&](const Group& other) { return CanJoinGroup(plan, other); });
+  const Group added = CreateGroup(plan);
+  auto group = std::ranges::find_if(
+      groups_, [&](const Group& other) { return CanJoinGroup(added, other, shape_.spread); });
   if (group == groups_.end()) group = groups_.emplace(groups_.end());
-  AddToGroup(plan, *group);
+  AddToGroup(added, *group);
   member_count_ += plan.members.size();
   if (group->plan.members.size() < shape_.max_data_count) {
     if (groups_.size() <= kMaxGroupCount) return std::nullopt;
@@ -48,16 +50,44 @@ bool StripePlanner::HaveSimilarLengths(const Group& first, const Group& second) 
          kMaxLengthRatio * std::min(first.min_length, second.min_length);
 }
 
-void StripePlanner::AddToGroup(const StripePlan& plan, Group& group) {
+StripePlanner::Group StripePlanner::CreateGroup(const StripePlan& plan) const {
+  Group group = {.plan = plan};
+  std::vector<ServerSet> members;
   for (const StripePlan::Member& member : plan.members) {
-    group.plan.members.push_back(member);
     group.min_length = std::min(group.min_length, member.length);
     group.max_length = std::max(group.max_length, member.length);
     group.servers.insert(member.servers.begin(), member.servers.end());
     ++group.member_counts[member.servers];
+    members.push_back(member.servers);
   }
-  group.plan.replaced_count += plan.replaced_count;
-  group.plan.is_required |= plan.is_required;
+  group.spread = MeasureStripeSpread(members);
+  if (plan.replaced_count > 0) group.min_spread = std::min(group.spread, shape_.retained_spread);
+  return group;
+}
+
+StripeSpread StripePlanner::RateOverlap(const Group& smaller, const Group& larger) {
+  if (std::ranges::none_of(smaller.servers,
+                           [&](ServerIndex server) { return larger.servers.contains(server); })) {
+    return StripeSpread::kDistinctServers;
+  }
+  size_t max_count = 0;
+  for (const auto& [servers, count] : smaller.member_counts) {
+    const auto entry = larger.member_counts.find(servers);
+    if (entry != larger.member_counts.end()) max_count = std::max(max_count, count + entry->second);
+  }
+  return RateSharedServerSet(max_count);
+}
+
+void StripePlanner::AddToGroup(const Group& added, Group& group) {
+  group.spread = std::min({group.spread, added.spread, RateOverlap(added, group)});
+  group.min_spread = std::max(group.min_spread, added.min_spread);
+  group.min_length = std::min(group.min_length, added.min_length);
+  group.max_length = std::max(group.max_length, added.max_length);
+  group.servers.insert(added.servers.begin(), added.servers.end());
+  for (const auto& [servers, count] : added.member_counts) group.member_counts[servers] += count;
+  std::ranges::copy(added.plan.members, std::back_inserter(group.plan.members));
+  group.plan.replaced_count += added.plan.replaced_count;
+  group.plan.is_required |= added.plan.is_required;
 }
 
 bool StripePlanner::IsCrowded(const Group& group) const {
@@ -77,34 +107,24 @@ StripePlan StripePlanner::TakeGroup(std::vector<Group>::iterator group) {
   groups_.erase(group);
   ++taken_group_count_;
   for (auto other = groups_.begin(); is_crowded && other != groups_.end();) {
-    if (result.plan.members.size() + other->plan.members.size() > shape_.max_data_count ||
-        !HaveSimilarLengths(result, *other)) {
+    if (!CanJoinGroup(*other, result, StripeSpread::kNone)) {
       ++other;
       continue;
     }
-    AddToGroup(other->plan, result);
+    AddToGroup(*other, result);
     other = groups_.erase(other);
   }
   return std::move(result.plan);
 }
 
-bool StripePlanner::CanJoinGroup(const StripePlan& plan, const Group& group) const {
-  if (group.plan.members.size() + plan.members.size() > shape_.max_data_count) return false;
-  return std::ranges::all_of(plan.members, [&](const StripePlan::Member& member) {
-    return member.length <= kMaxLengthRatio * group.min_length &&
-           group.max_length <= kMaxLengthRatio * member.length &&
-           KeepsSpread(member.servers, group);
-  });
-}
-
-bool StripePlanner::KeepsSpread(const ServerSet& servers, const Group& group) const {
-  if (shape_.spread == StripeSpread::kDistinctServers) {
-    return std::ranges::none_of(servers,
-                                [&](ServerIndex server) { return group.servers.contains(server); });
-  }
-  const auto entry = group.member_counts.find(servers);
-  return entry == group.member_counts.end() ||
-         RateSharedServerSet(entry->second + 1) >= shape_.spread;
+bool StripePlanner::CanJoinGroup(const Group& added, const Group& group,
+                                 StripeSpread min_overlap_spread) const {
+  const StripeSpread min_spread = std::max(added.min_spread, group.min_spread);
+  // The width of the shape leaves room for parity only at its own spread.
+  return group.plan.members.size() + added.plan.members.size() <= shape_.max_data_count &&
+         min_spread <= std::min({shape_.spread, added.spread, group.spread}) &&
+         HaveSimilarLengths(added, group) &&
+         RateOverlap(added, group) >= std::max(min_spread, min_overlap_spread);
 }
 
 }  // namespace rackfs

@@ -28,7 +28,8 @@ struct StripePlan {
 
 // Packs plans into wider ones whose members have similar lengths and fail independently. It keeps a
 // bounded number of incomplete plans. If so many chunks share their servers that parity would cost
-// over 10%, it gives up the spread, which moves restore after the commit. Performs no I/O.
+// over 10%, it gives up the spread of chunks without parity, which moves restore after the commit.
+// A replaced stripe keeps its spread. Performs no I/O.
 class StripePlanner {
  public:
   explicit StripePlanner(StripeShape shape) : shape_(shape) {}
@@ -45,18 +46,24 @@ class StripePlanner {
     StripePlan plan;
     uint64_t min_length = UINT64_MAX;
     uint64_t max_length = 0;
+    StripeSpread spread = StripeSpread::kDistinctServers;
+    // The strongest that the members of a replaced stripe must keep.
+    StripeSpread min_spread = StripeSpread::kNone;
     absl::flat_hash_set<ServerIndex> servers;
     absl::flat_hash_map<ServerSet, size_t> member_counts;
   };
 
   static bool HaveSimilarLengths(const Group& first, const Group& second);
-  static void AddToGroup(const StripePlan& plan, Group& group);
+  Group CreateGroup(const StripePlan& plan) const;
+  // Returns the strongest spread that the servers which the two groups share do not violate.
+  static StripeSpread RateOverlap(const Group& smaller, const Group& larger);
+  static void AddToGroup(const Group& added, Group& group);
   // True if parity is too costly, and many narrow groups differ from `group` only in their servers.
   bool IsCrowded(const Group& group) const;
-  // Removes a group. If it is crowded, the result also contains others, whatever their servers.
+  // Removes a group. If it is crowded, the result also contains others that share its servers.
   StripePlan TakeGroup(std::vector<Group>::iterator group);
-  bool CanJoinGroup(const StripePlan& plan, const Group& group) const;
-  bool KeepsSpread(const ServerSet& servers, const Group& group) const;
+  // Requires `min_overlap_spread` of RateOverlap(), and the `min_spread` of both groups.
+  bool CanJoinGroup(const Group& added, const Group& group, StripeSpread min_overlap_spread) const;
 
   const StripeShape shape_;
   std::vector<Group> groups_;

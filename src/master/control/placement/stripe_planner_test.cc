@@ -65,8 +65,24 @@ TEST(StripePlannerTest, PlansEveryChunkOfOneServerSetForATenthMoreSpace) {
   }
 }
 
-TEST(StripePlannerTest, MergesManyNarrowStripesOfOneServerSet) {
-  EXPECT_THAT(ComputeWidths({}, std::vector(20, PlanNarrowStripe({0, 1, 2}))), ElementsAre(20));
+TEST(StripePlannerTest, MergesManyNarrowStripesOnlyIfTheyKeepTheirSpread) {
+  EXPECT_THAT(ComputeWidths({}, std::vector(20, PlanNarrowStripe({0, 1, 2}))), IsEmpty());
+  std::vector<StripePlan> plans;
+  for (ServerIndex server = 2; server < 22; ++server)
+    plans.push_back(PlanNarrowStripe({0, 1, server}));
+  EXPECT_THAT(ComputeWidths({}, plans), ElementsAre(20));
+  EXPECT_THAT(ComputeWidths({.spread = StripeSpread::kDistinctServers}, plans), IsEmpty());
+  // Some servers are dead or full.
+  EXPECT_THAT(ComputeWidths({.retained_spread = StripeSpread::kDistinctServers}, plans), IsEmpty());
+}
+
+TEST(StripePlannerTest, CountsAllMembersOfAReplacedStripeOnOneServerSet) {
+  StripePlan pair = PlanNarrowStripe({0, 1, 2});
+  pair.members.push_back(pair.members.front());
+  EXPECT_THAT(ComputeWidths({.spread = StripeSpread::kDecodableServerSets},
+                            {PlanNarrowStripe({0, 1, 2}), pair}),
+              IsEmpty());
+  EXPECT_THAT(ComputeWidths({}, {pair, PlanNarrowStripe({3, 4, 5})}), IsEmpty());
 }
 
 class StripeShapeTest : public ::testing::TestWithParam<std::pair<size_t, size_t>> {};

@@ -15,13 +15,18 @@ constexpr size_t kMaxMemberCount = kMaxStripeDataCount + kStripeParityCount;
 // The parity of such a stripe is just under a tenth of its data.
 constexpr size_t kMinMemberCount = 11 * kStripeParityCount + 1;
 
-// Returns the number of servers with space in each zone or, without three such zones, in each rack.
-std::vector<size_t> CountServersByDomain(const DiskCatalog& catalog) {
-  const bool uses_zones = catalog.GetZoneWithSpaceCount() >= kCopyCount;
+// Returns the number of servers in each zone or, without three zones, in each rack. Dead and full
+// ones count only with `includes_unwritable`.
+std::vector<size_t> CountServersByDomain(const DiskCatalog& catalog, bool includes_unwritable) {
+  const bool uses_zones = std::max(catalog.GetZoneWithSpaceCount(),
+                                   includes_unwritable ? catalog.GetZoneCount() : 0) >= kCopyCount;
   absl::btree_map<uint64_t, size_t> counts_by_domain;
   std::vector<bool> is_counted;
   for (const DiskView& view : catalog.GetDisks()) {
-    if (!view.IsMember() || view.is_full) continue;
+    if (view.is_draining || view.condition == DiskCondition::kExpired ||
+        (!includes_unwritable && (!view.IsMember() || view.is_full))) {
+      continue;
+    }
     const size_t host = view.GetHost();
     if (host >= is_counted.size()) is_counted.resize(2 * host + 1);
     if (is_counted[host]) continue;
@@ -100,8 +105,15 @@ StripeSpread StripeOccupancy::RateServerSet(const ServerSet& servers) const {
                              }));
 }
 
-SpreadCapacity::SpreadCapacity(const DiskCatalog& catalog) {
-  std::vector<size_t> counts = CountServersByDomain(catalog);
+SpreadCapacity::SpreadCapacity(const DiskCatalog& catalog)
+    : SpreadCapacity(CountServersByDomain(catalog, /*includes_unwritable=*/false)) {
+  const SpreadCapacity whole_cluster(CountServersByDomain(catalog, /*includes_unwritable=*/true));
+  for (const std::optional<StripeShape>& shape : {whole_cluster.ChooseShape(), ChooseShape()}) {
+    if (shape) retained_spread_ = std::max(retained_spread_, shape->spread);
+  }
+}
+
+SpreadCapacity::SpreadCapacity(std::vector<size_t> counts) {
   // Element N counts the sets of N servers in different domains.
   std::array<uint64_t, kCopyCount + 1> set_counts = {1};
   for (const size_t count : counts) {
@@ -129,8 +141,8 @@ std::optional<StripeShape> SpreadCapacity::ChooseShape() const {
        {StripeSpread::kDecodableServerSets, kStripeParityCount * server_set_count_ * 3 / 4}}};
   for (const auto& [spread, member_count] : member_limits) {
     if (member_count < kMinMemberCount) continue;
-    return StripeShape{std::min<size_t>(member_count, kMaxMemberCount) - kStripeParityCount,
-                       spread};
+    return StripeShape{std::min<size_t>(member_count, kMaxMemberCount) - kStripeParityCount, spread,
+                       retained_spread_};
   }
   return std::nullopt;
 }
@@ -145,9 +157,14 @@ StripeSpread SpreadCapacity::GetTargetSpread(size_t member_count) const {
 absl::StatusOr<PlacementPolicy::Placement> PlaceParityMember(
     const DiskCatalog& catalog, PlacementPolicy& policy, const StripeOccupancy& occupancy,
     StripeSpread spread, std::span<const DiskIndex> avoided_disks) {
-  return policy.ChooseAcceptedPlacement(avoided_disks, std::nullopt, [&](const DiskList& disks) {
-    return occupancy.RateMember(GetServerSet(catalog, disks)) >= spread;
-  });
+  for (spread = std::max(spread, occupancy.MeasureSpread());;
+       spread = static_cast<StripeSpread>(static_cast<int>(spread) - 1)) {
+    const auto has_spread = [&](std::span<const DiskIndex> disks) {
+      return occupancy.RateMember(GetServerSet(catalog, disks)) >= spread;
+    };
+    auto placement = policy.ChooseAcceptedPlacement(avoided_disks, std::nullopt, has_spread);
+    if (!placement.ok() || has_spread(*placement)) return placement;
+  }
 }
 
 DiskList FindSpreadConflicts(const DiskCatalog& catalog, const StripeOccupancy& occupancy,

@@ -50,6 +50,7 @@ class StripeOccupancy {
   explicit StripeOccupancy(std::vector<ServerSet> members);
 
   bool UsesServer(ServerIndex server) const;
+  StripeSpread MeasureSpread() const { return MeasureStripeSpread(members_); }
 
   // Returns the strongest spread that a member on `servers` does not violate.
   StripeSpread RateMember(const ServerSet& servers) const;
@@ -68,6 +69,9 @@ class StripeOccupancy {
 struct StripeShape {
   size_t max_data_count = kMaxStripeDataCount;
   StripeSpread spread = StripeSpread::kDistinctServerSets;
+  // What `spread` is while no server is dead or full. Up to this, a replacement must have the
+  // spread of each stripe that it replaces.
+  StripeSpread retained_spread = spread;
 };
 
 // The room for stripes on the servers that are not dead, draining or full.
@@ -83,18 +87,26 @@ class SpreadCapacity {
   // Returns the strongest shape of new stripes whose parity costs at most 10% of the data, if any.
   std::optional<StripeShape> ChooseShape() const;
 
+  // See StripeShape::retained_spread.
+  StripeSpread GetRetainedSpread() const { return retained_spread_; }
+
   // Returns the spread that copies and moves keep for a stripe with `member_count` members.
   StripeSpread GetTargetSpread(size_t member_count) const;
 
  private:
+  // `counts` has the number of servers in each rack or zone.
+  explicit SpreadCapacity(std::vector<size_t> counts);
+
+  StripeSpread retained_spread_ = StripeSpread::kNone;
   size_t server_count_ = 0;
   size_t disjoint_set_count_ = 0;
   // The different sets of servers that one chunk can have.
   uint64_t server_set_count_ = 0;
 };
 
-// Returns the disks of a new parity member beside `occupancy`. If `policy` finds no copyset with
-// `spread`, they have less, because a stripe with less spread is better than none.
+// Returns the disks of a new parity member beside `occupancy`, which have `spread` or the stronger
+// one of `occupancy`. If `policy` finds no such copyset, they have the strongest spread that it
+// finds, because a stripe with less spread is better than none.
 absl::StatusOr<PlacementPolicy::Placement> PlaceParityMember(
     const DiskCatalog& catalog, PlacementPolicy& policy, const StripeOccupancy& occupancy,
     StripeSpread spread, std::span<const DiskIndex> avoided_disks = {});

@@ -30,12 +30,14 @@ TEST(StripeSpreadTest, MeasuresTheWorstOverlapOfMembers) {
 }
 
 TEST(StripeSpreadTest, ShapeFollowsTheSizeOfTheCluster) {
-  EXPECT_THAT(ChooseShape(400, 30), Optional(FieldsAre(64, kDistinctServers)));
-  EXPECT_THAT(ChooseShape(20, 10), Optional(FieldsAre(31, kDistinctServers)));
-  EXPECT_THAT(ChooseShape(23, 6), Optional(FieldsAre(21, kDistinctServers)));
-  EXPECT_THAT(ChooseShape(13, 10), Optional(FieldsAre(64, kDistinctServerSets)));
-  EXPECT_THAT(ChooseShape(5, 2), Optional(FieldsAre(38, kDistinctServerSets)));
-  EXPECT_THAT(ChooseShape(3, 3), Optional(FieldsAre(38, kDecodableServerSets)));
+  EXPECT_THAT(ChooseShape(400, 30), Optional(FieldsAre(64, kDistinctServers, kDistinctServers)));
+  EXPECT_THAT(ChooseShape(20, 10), Optional(FieldsAre(31, kDistinctServers, kDistinctServers)));
+  EXPECT_THAT(ChooseShape(23, 6), Optional(FieldsAre(21, kDistinctServers, kDistinctServers)));
+  EXPECT_THAT(ChooseShape(13, 10),
+              Optional(FieldsAre(64, kDistinctServerSets, kDistinctServerSets)));
+  EXPECT_THAT(ChooseShape(5, 2), Optional(FieldsAre(38, kDistinctServerSets, kDistinctServerSets)));
+  EXPECT_THAT(ChooseShape(3, 3),
+              Optional(FieldsAre(38, kDecodableServerSets, kDecodableServerSets)));
   EXPECT_EQ(ChooseShape(5, 1), std::nullopt);
   EXPECT_EQ(ChooseShape(2, 100), std::nullopt);
 }

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/strings/str_format.h>
+
 #include "common/replica_digest.h"
 #include "master/control/placement/cold_layout.h"
 
@@ -125,6 +127,30 @@ void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) 
   std::rotate(replicas.begin(), best, best + 1);
 }
 
+DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
+                                              std::span<const DiskList> choices) const {
+  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+  const StripeOccupancy occupancy = stripe ? GetOccupancy(*stripe, chunk_id) : StripeOccupancy();
+  const StripeSpread target =
+      stripe ? GetCapacity().GetTargetSpread(stripe->chunk_ids.size()) : StripeSpread::kNone;
+  const ColdOccupancy cold_occupancy = GetColdOccupancy(chunk_id);
+  return *std::ranges::max_element(choices, {}, [&](const DiskList& disks) {
+    const StripeSpread spread =
+        std::min(occupancy.RateMember(GetServerSet(context_.GetCatalog(), disks)), target);
+    if (ends_move) return std::tuple(spread, true, LogIndex{0});
+    // Other members with a surplus count on all their servers, which can make every choice appear
+    // weak. The stripe had its spread before the latest return of a server.
+    LogIndex latest_index = 0;
+    for (const DiskIndex disk : disks) {
+      latest_index = std::max(latest_index,
+                              context_.GetServers().GetServerOfDisk(disk).registration_log_index);
+    }
+    const bool has_cold_position =
+        std::ranges::any_of(disks, [&](DiskIndex disk) { return cold_occupancy.AllowsDisk(disk); });
+    return std::tuple(spread, has_cold_position, spread == target ? 0 : ~latest_index);
+  });
+}
+
 bool StripeSpreadTracker::IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const {
   const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
   return record != nullptr && (record->is_single_copy || kept_disks.empty()) &&
@@ -186,6 +212,11 @@ StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId 
     for (const Replica& replica : context_.GetChunks().GetReplicas(member_id)) {
       disks.push_back(DiskIndex{replica.disk_index});
     }
+    const auto dead_disks = std::ranges::partition(disks, [&](DiskIndex disk) {
+      return context_.GetCatalog().GetDisk(disk).condition < DiskCondition::kDead;
+    });
+    if (disks.size() - dead_disks.size() >= kStandardRedundancy.GetCopyCount())
+      disks.erase(dead_disks.begin(), dead_disks.end());
     if (const auto copy = copy_destinations_.find(member_id); copy != copy_destinations_.end()) {
       disks.push_back(copy->second);
     }
@@ -196,13 +227,38 @@ StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId 
 
 bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks,
                                       DiskIndex destination) const {
-  if (IsColdCopy(chunk_id, kept_disks)) return GetColdOccupancy(chunk_id).AllowsDisk(destination);
+  const ColdOccupancy cold_occupancy = GetColdOccupancy(chunk_id);
+  const auto is_allowed = [&](DiskIndex disk) { return cold_occupancy.AllowsDisk(disk); };
+  if (IsColdCopy(chunk_id, kept_disks)) return is_allowed(destination);
+  if (!is_allowed(destination) && std::ranges::none_of(kept_disks, is_allowed)) return false;
   const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   return stripe == nullptr || GetOccupancy(*stripe, chunk_id)
                                       .RateReplica(GetServerSet(catalog, kept_disks),
                                                    catalog.GetDisk(destination).GetHost()) >=
                                   GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
+}
+
+absl::Status StripeSpreadTracker::CheckReplacement(std::span<const ChunkId> data_chunk_ids,
+                                                   std::span<const DiskList> parity_disks) const {
+  std::vector<ServerSet> members = ListServerSets(data_chunk_ids);
+  for (const DiskList& disks : parity_disks)
+    members.push_back(GetServerSet(context_.GetCatalog(), disks));
+  const StripeSpread spread = MeasureStripeSpread(members);
+  if (spread >= GetCapacity().GetRetainedSpread()) return absl::OkStatus();
+  absl::btree_set<StripeId> stripe_ids;
+  for (const ChunkId chunk_id : data_chunk_ids) {
+    const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+    if (stripe == nullptr || !stripe_ids.insert(stripe->stripe_id).second) continue;
+    const std::vector<ServerSet> old_members = ListServerSets(stripe->chunk_ids);
+    // Without one of its members, a stripe tolerates less than its spread implies.
+    if (MeasureStripeSpread(old_members) > spread &&
+        std::ranges::none_of(old_members, &ServerSet::empty)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the replacement has less spread than the stripe: stripe_id=%d", stripe->stripe_id));
+    }
+  }
+  return absl::OkStatus();
 }
 
 std::optional<StripeSpread> StripeSpreadTracker::GetWeakestSpread() const {
@@ -222,8 +278,17 @@ bool StripeSpreadTracker::IsSpreadPending(size_t settled_count) const {
   const auto get_count = [&](StripeSpread spread) {
     return weak_stripe_counts_[static_cast<size_t>(spread)];
   };
-  return !has_measured_all_ || get_count(StripeSpread::kNone) > 0 ||
-         get_count(StripeSpread::kDecodableServerSets) > settled_count;
+  size_t awaited_count = 0;
+  for (const StripeSpread spread :
+       {StripeSpread::kDecodableServerSets, StripeSpread::kDistinctServerSets}) {
+    if (IsSpreadAwaited(spread)) awaited_count += get_count(spread);
+  }
+  return !has_measured_all_ || get_count(StripeSpread::kNone) > 0 || awaited_count > settled_count;
+}
+
+bool StripeSpreadTracker::IsSpreadAwaited(StripeSpread spread) const {
+  const std::optional<StripeShape> shape = GetCapacity().ChooseShape();
+  return spread < StripeSpread::kDistinctServerSets || (shape && spread < shape->spread);
 }
 
 Task<bool> StripeSpreadTracker::MeasureChangedStripes() {
@@ -254,15 +319,11 @@ void StripeSpreadTracker::ScheduleWeakStripes() {
   next_weak_stripe_id_ = entry == weak_stripes_.end() ? 0 : entry->first;
 }
 
-void StripeSpreadTracker::MeasureStripe(StripeId stripe_id) {
-  if (const auto entry = weak_stripes_.extract(stripe_id)) {
-    --weak_stripe_counts_[static_cast<size_t>(entry.mapped())];
-  }
-  const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
-  if (stripe == nullptr || stripe->IsPending() || stripe->IsCold()) return;
+std::vector<ServerSet> StripeSpreadTracker::ListServerSets(
+    std::span<const ChunkId> chunk_ids) const {
   const DiskCatalog& catalog = context_.GetCatalog();
   std::vector<ServerSet> members;
-  for (const ChunkId chunk_id : stripe->chunk_ids) {
+  for (const ChunkId chunk_id : chunk_ids) {
     DiskList disks;
     for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
       if (replica.state == ReplicaState::kGood &&
@@ -272,7 +333,16 @@ void StripeSpreadTracker::MeasureStripe(StripeId stripe_id) {
     }
     members.push_back(GetServerSet(catalog, disks));
   }
-  const StripeSpread spread = MeasureStripeSpread(members);
+  return members;
+}
+
+void StripeSpreadTracker::MeasureStripe(StripeId stripe_id) {
+  if (const auto entry = weak_stripes_.extract(stripe_id)) {
+    --weak_stripe_counts_[static_cast<size_t>(entry.mapped())];
+  }
+  const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
+  if (stripe == nullptr || stripe->IsPending() || stripe->IsCold()) return;
+  const StripeSpread spread = MeasureStripeSpread(ListServerSets(stripe->chunk_ids));
   if (spread == StripeSpread::kDistinctServers) return;
   weak_stripes_[stripe_id] = spread;
   ++weak_stripe_counts_[static_cast<size_t>(spread)];

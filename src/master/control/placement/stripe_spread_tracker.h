@@ -36,11 +36,14 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   void ReleaseDestination(ChunkId chunk_id) override { copy_destinations_.erase(chunk_id); }
   bool WeakensSpread(ChunkId chunk_id, DiskIndex source, DiskIndex destination) const override;
   void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const override;
+  DiskList ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
+                           std::span<const DiskList> choices) const override;
 
   // The reference is valid until the next change of the disk catalog.
   const SpreadCapacity& GetCapacity() const;
 
   // The servers of the members other than `chunk_id`, including the destinations of running copies.
+  // A dead replica counts until it has been replaced.
   StripeOccupancy GetOccupancy(const Stripe& stripe, ChunkId chunk_id) const;
 
   // The disks of the other members of the chunk's cold stripe, including the destinations of their
@@ -51,6 +54,11 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   // stripe, or the chunk has no stripe.
   bool KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks, DiskIndex destination) const;
 
+  // Returns FailedPrecondition if a standard stripe of `data_chunk_ids` with `parity_disks` has
+  // less spread than one that it replaces; see StripeShape::retained_spread. The chunks must exist.
+  absl::Status CheckReplacement(std::span<const ChunkId> data_chunk_ids,
+                                std::span<const DiskList> parity_disks) const;
+
   // The stripes below kDistinctServers, as of their latest measurement. Some may have been removed.
   const absl::btree_map<StripeId, StripeSpread>& GetWeakStripes() const { return weak_stripes_; }
 
@@ -59,8 +67,10 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   std::optional<StripeSpread> GetWeakestSpread() const;
 
   // True if a stripe is unmeasured or does not survive three servers, or if more than
-  // `settled_count` stripes have two members on one server set.
+  // `settled_count` others have a spread for which IsSpreadAwaited() holds.
   bool IsSpreadPending(size_t settled_count) const;
+  // True if a stripe with `spread` has two members on one server set, or is weaker than a new one.
+  bool IsSpreadAwaited(StripeSpread spread) const;
 
  private:
   // True if the next replica of the chunk is the one that counts for its cold stripe.
@@ -69,6 +79,8 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   Task<bool> MeasureChangedStripes();
   void ScheduleShard(size_t shard_index);
   void ScheduleWeakStripes();
+  // Returns the servers of the good replicas of each chunk that are not dead.
+  std::vector<ServerSet> ListServerSets(std::span<const ChunkId> chunk_ids) const;
   void MeasureStripe(StripeId stripe_id);
 
   LeaderContext& context_;

@@ -1,7 +1,11 @@
 #include "master/control/placement/stripe_spreader.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
 
 namespace rackfs {
 namespace {
@@ -25,8 +29,10 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
     const StripeSpread spread = entry->second;
     const StripeSpread target_spread =
         spreads_.GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
+    const size_t awaited_count =
+        spread != StripeSpread::kNone && spreads_.IsSpreadAwaited(spread) ? 1 : 0;
     if (spread >= target_spread) {
-      if (spread == StripeSpread::kDecodableServerSets) ++pass_settled_count_;
+      pass_settled_count_ += awaited_count;
       continue;
     }
     // Two moves in one stripe could choose the same destination, or both resolve one conflict.
@@ -34,61 +40,93 @@ Task<> StripeSpreader::RequestMoves(size_t max_move_count) {
                              [&](ChunkId chunk_id) { return tracker_.IsChunkMovable(chunk_id); })) {
       continue;
     }
-    const auto request_move = [&](StripeSpread target, bool allows_two_moves = false) {
-      return std::ranges::any_of(stripe->chunk_ids, [&](ChunkId chunk_id) {
-        return RequestMove(*stripe, chunk_id, target, allows_two_moves);
-      });
-    };
-    // If many members share one server set, the free sets can be two moves away.
-    if (!request_move(target_spread)) {
-      if (spread == StripeSpread::kNone) request_move(StripeSpread::kDecodableServerSets);
-      if (spread == StripeSpread::kDecodableServerSets &&
-          !request_move(StripeSpread::kDistinctServerSets) &&
-          !request_move(StripeSpread::kDistinctServerSets, /*allows_two_moves=*/true)) {
-        ++pass_settled_count_;
-      }
-    }
+    if (!ImproveSpread(*stripe, spread, target_spread)) pass_settled_count_ += awaited_count;
     if (!co_await context_.EndSlice()) break;
   }
 }
 
-bool StripeSpreader::RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target,
-                                 bool allows_two_moves) {
+bool StripeSpreader::ImproveSpread(const Stripe& stripe, StripeSpread spread, StripeSpread target) {
+  if (target == StripeSpread::kDistinctServers && MoveToUnusedServer(stripe)) return true;
+  if (spread == StripeSpread::kNone) return MoveToOtherServerSet(stripe, kStripeParityCount);
+  return spread == StripeSpread::kDecodableServerSets && MoveToOtherServerSet(stripe, 1);
+}
+
+bool StripeSpreader::MoveToUnusedServer(const Stripe& stripe) {
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    const StripeOccupancy occupancy = spreads_.GetOccupancy(stripe, chunk_id);
+    const auto is_used = [&](DiskIndex disk) {
+      return occupancy.UsesServer(context_.GetCatalog().GetDisk(disk).GetHost());
+    };
+    const DiskList disks = ListDisks(chunk_id);
+    for (const DiskIndex source : disks) {
+      if (!is_used(source)) continue;
+      for (const DiskIndex destination : ListDestinations(disks, source)) {
+        if (is_used(destination)) continue;
+        tracker_.RequestMove(chunk_id, {source, destination});
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// A breadth-first search from the overfull sets, through full ones, to one with room. The last move
+// of that path brings the room one step closer.
+bool StripeSpreader::MoveToOtherServerSet(const Stripe& stripe, size_t max_member_count) {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  absl::btree_map<ServerSet, std::vector<ChunkId>> members_by_set;
+  for (const ChunkId chunk_id : stripe.chunk_ids)
+    members_by_set[GetServerSet(catalog, ListDisks(chunk_id))].push_back(chunk_id);
+  std::vector<ChunkId> reached_ids;
+  absl::btree_map<ServerSet, size_t> member_counts;
+  for (auto& [servers, chunk_ids] : members_by_set) {
+    member_counts[servers] = chunk_ids.size();
+    if (chunk_ids.size() > max_member_count)
+      std::ranges::copy(std::exchange(chunk_ids, {}), std::back_inserter(reached_ids));
+  }
+  for (size_t index = 0; index < reached_ids.size(); ++index) {
+    const ChunkId chunk_id = reached_ids[index];
+    const DiskList disks = ListDisks(chunk_id);
+    // The emptiest set spares a second move if the stripe is to be spread further.
+    std::optional<ReplicaMove> move;
+    size_t min_count = max_member_count;
+    for (const DiskIndex source : disks) {
+      for (const DiskIndex destination : ListDestinations(disks, source)) {
+        DiskList moved_disks = disks;
+        std::ranges::replace(moved_disks, source, destination);
+        const ServerSet servers = GetServerSet(catalog, moved_disks);
+        if (member_counts[servers] < min_count) {
+          min_count = member_counts[servers];
+          move = {source, destination};
+        }
+        std::ranges::copy(std::exchange(members_by_set[servers], {}),
+                          std::back_inserter(reached_ids));
+      }
+    }
+    if (!move) continue;
+    tracker_.RequestMove(chunk_id, *move);
+    return true;
+  }
+  return false;
+}
+
+DiskList StripeSpreader::ListDestinations(const DiskList& disks, DiskIndex source) const {
+  DiskList kept_disks = disks;
+  kept_disks.erase(std::ranges::find(kept_disks, source));
+  DiskList destinations;
+  for (const DiskIndex disk : placement_.FindSubstituteCandidates(kept_disks)) {
+    if (context_.GetCatalog().KeepsZones(kept_disks, source, disk)) destinations.push_back(disk);
+  }
+  return destinations;
+}
+
+DiskList StripeSpreader::ListDisks(ChunkId chunk_id) const {
   DiskList disks;
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     const DiskIndex disk{replica.disk_index};
     if (context_.GetCatalog().GetDisk(disk).IsMember()) disks.push_back(disk);
   }
-  const std::optional<ReplicaMove> move =
-      FindMove(spreads_.GetOccupancy(stripe, chunk_id), disks, target, allows_two_moves);
-  if (move) tracker_.RequestMove(chunk_id, *move);
-  return move.has_value();
-}
-
-std::optional<ReplicaMove> StripeSpreader::FindMove(const StripeOccupancy& occupancy,
-                                                    const DiskList& disks, StripeSpread target,
-                                                    bool allows_two_moves) const {
-  const DiskCatalog& catalog = context_.GetCatalog();
-  for (const DiskIndex source : disks) {
-    DiskList kept_disks = disks;
-    kept_disks.erase(std::ranges::find(kept_disks, source));
-    const ServerSet kept_servers = GetServerSet(catalog, kept_disks);
-    const auto get_spread = [&](DiskIndex disk) {
-      return occupancy.RateReplica(kept_servers, catalog.GetDisk(disk).GetHost());
-    };
-    const StripeSpread spread = get_spread(source);
-    if (spread >= target) continue;
-    for (const DiskIndex destination : placement_.FindSubstituteCandidates(kept_disks)) {
-      if (!catalog.KeepsZones(kept_disks, source, destination)) continue;
-      if (get_spread(destination) >= target) return ReplicaMove{source, destination};
-      if (!allows_two_moves || get_spread(destination) < spread) continue;
-      DiskList moved_disks = kept_disks;
-      moved_disks.push_back(destination);
-      if (FindMove(occupancy, moved_disks, target, /*allows_two_moves=*/false))
-        return ReplicaMove{source, destination};
-    }
-  }
-  return std::nullopt;
+  return disks;
 }
 
 }  // namespace rackfs

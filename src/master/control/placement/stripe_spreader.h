@@ -19,17 +19,21 @@ class StripeSpreader {
   // Examines a bounded number of stripes, or stops once `max_move_count` moves are pending.
   Task<> RequestMoves(size_t max_move_count);
 
-  // The stripes with two members on one server set for which the last pass had no move.
+  // The stripes for which the last pass had no move; see StripeSpreadTracker::IsSpreadPending().
   size_t GetSettledCount() const { return settled_count_; }
 
  private:
-  // Returns true if it has requested a move of the member. With `allows_two_moves`, that move may
-  // only prepare the one that reaches `target`.
-  bool RequestMove(const Stripe& stripe, ChunkId chunk_id, StripeSpread target,
-                   bool allows_two_moves);
-  // Returns a move of one of `disks`, which conflicts with `target`, for the member of `occupancy`.
-  std::optional<ReplicaMove> FindMove(const StripeOccupancy& occupancy, const DiskList& disks,
-                                      StripeSpread target, bool allows_two_moves) const;
+  // These three return true if they have requested a move, which never lowers the spread.
+  bool ImproveSpread(const Stripe& stripe, StripeSpread spread, StripeSpread target);
+  // Moves a replica to a server that has no other member.
+  bool MoveToUnusedServer(const Stripe& stripe);
+  // Makes progress toward at most `max_member_count` members on each server set.
+  bool MoveToOtherServerSet(const Stripe& stripe, size_t max_member_count);
+
+  // Returns the disks to which the replica on `source` can move and keep the racks and zones of
+  // `disks`.
+  DiskList ListDestinations(const DiskList& disks, DiskIndex source) const;
+  DiskList ListDisks(ChunkId chunk_id) const;
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <iterator>
+#include <vector>
 
 namespace rackfs {
 namespace {
+
+// Covers all choices among eight replicas.
+constexpr size_t kMaxTrimChoiceCount = 64;
 
 class Assessor {
  public:
@@ -12,6 +16,7 @@ class Assessor {
            std::optional<ReplicaMove> move, const DiskList& unlisted_disks)
       : replicas_(copies.replicas),
         policy_(copies.policy),
+        choose_kept_disks_(copies.choose_kept_disks),
         disks_(disks),
         history_(history),
         move_(move),
@@ -58,6 +63,9 @@ class Assessor {
                              .expiry_count = history_.expiry_count};
     if (!HasAllCopies(request.sources)) return std::nullopt;
     request.sources.resize(policy_.GetCopyCount());
+    if (choose_kept_disks_ && policy_.HasSurplus(candidates.size())) {
+      request.sources = choose_kept_disks_(ListEquivalentChoices(request.sources, candidates));
+    }
     std::ranges::sort(request.sources);
     return request;
   }
@@ -105,6 +113,26 @@ class Assessor {
       }
     }
     return selection;
+  }
+
+  // Returns `selection`, followed by subsets of `candidates` in as many racks and zones.
+  std::vector<DiskList> ListEquivalentChoices(const DiskList& selection,
+                                              const DiskList& candidates) const {
+    std::vector<DiskList> choices = {selection};
+    std::vector<uint8_t> is_chosen(candidates.size());
+    std::fill_n(is_chosen.begin(), selection.size(), 1);
+    do {
+      DiskList choice;
+      for (size_t index = 0; index < candidates.size(); ++index) {
+        if (is_chosen[index] != 0) choice.push_back(candidates[index]);
+      }
+      if (HasAllCopies(choice) &&
+          GetSpread(choice).GetZoneCount() >= GetSpread(selection).GetZoneCount()) {
+        choices.push_back(std::move(choice));
+      }
+    } while (choices.size() < kMaxTrimChoiceCount &&
+             std::ranges::prev_permutation(is_chosen).found);
+    return choices;
   }
 
   DiskList SelectReliableDisks(DiskCondition worst_condition) const {
@@ -268,6 +296,7 @@ class Assessor {
 
   const ReplicaList& replicas_;
   const RedundancyPolicy policy_;
+  const decltype(ChunkCopies::choose_kept_disks)& choose_kept_disks_;
   const std::span<const DiskView> disks_;
   const RepairHistory& history_;
   const std::optional<ReplicaMove> move_;

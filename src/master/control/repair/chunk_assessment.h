@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -123,6 +124,9 @@ inline constexpr size_t kRedundancyCount = 7;
 struct ChunkCopies {
   ReplicaList replicas;
   RedundancyPolicy policy = kStandardRedundancy;
+  // If set, returns the one of several `choices` that a trim keeps. Each is in as many racks and
+  // zones, and the first is the default.
+  std::function<DiskList(std::span<const DiskList> choices)> choose_kept_disks;
 };
 
 // The chunk must exist. A trim prefers to keep the replicas that are listed first.

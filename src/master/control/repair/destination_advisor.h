@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "metadata/cluster/chunk_table.h"
 
@@ -20,7 +21,8 @@ class DestinationAdvisor {
   virtual void RecordCopy(ChunkId chunk_id, DiskIndex destination) = 0;
 };
 
-// Chooses the disk of a chunk with the copy count one, which its cold stripe restricts.
+// Chooses the disk of a chunk with the copy count one, which its cold stripe restricts, and the
+// replicas that any member of a stripe keeps.
 class SingleCopyAdvisor {
  public:
   virtual ~SingleCopyAdvisor() = default;
@@ -38,6 +40,11 @@ class SingleCopyAdvisor {
 
   // Moves the replica that gives the stripe its best spread to the front.
   virtual void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const = 0;
+
+  // ChunkCopies::choose_kept_disks for a chunk with several copies. With `ends_move`, the first
+  // choice is the result of a move.
+  virtual DiskList ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
+                                   std::span<const DiskList> choices) const = 0;
 };
 
 }  // namespace rackfs

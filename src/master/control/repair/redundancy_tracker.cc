@@ -373,7 +373,13 @@ int RedundancyTracker::ComputeColdMargin(ChunkId chunk_id) const {
 
 ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
   ChunkCopies copies = GetChunkCopies(context_.GetChunks(), chunk_id, ComputeColdMargin(chunk_id));
-  if (copies.policy.GetCopyCount() == 1) advisor_.SortReplicas(chunk_id, copies.replicas);
+  if (copies.policy.GetCopyCount() == 1) {
+    advisor_.SortReplicas(chunk_id, copies.replicas);
+  } else {
+    copies.choose_kept_disks = [this, chunk_id](std::span<const DiskList> choices) {
+      return advisor_.ChooseKeptDisks(chunk_id, moves_.contains(chunk_id), choices);
+    };
+  }
   const RepairHistory history = backoffs_.GetHistory(chunk_id);
   const auto move = moves_.find(chunk_id);
   ChunkAssessment assessment =
