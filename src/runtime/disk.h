@@ -63,7 +63,8 @@ struct OpenOptions {
   // Bypasses the page cache where the file system allows it. Offsets and total lengths of reads and
   // writes must then be multiples of Buffer::kAlignment. Unaligned parts cost a copy.
   bool use_direct_io = false;
-  // A sync returns NotFound if the file has been unlinked, since closing it then frees its content.
+  // A sync returns NotFound if the path no longer names the file, whose content a restart then
+  // lacks.
   bool requires_link = false;
 };
 

@@ -85,7 +85,7 @@ class Device {
   const DiskCostModel& GetCostModel() const { return queue_.GetScheduler().GetCostModel(); }
 
   // Opens `path` for direct I/O. Returns NotFound only if the rest of the disk is accessible. A
-  // sync of the file fails once it has been unlinked.
+  // sync of the file fails once it has been unlinked or renamed.
   Task<absl::StatusOr<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode);
 
   // Like OpenFile() for reading, but returns DataLoss if only this file keeps failing.

@@ -52,17 +52,24 @@ absl::Status CheckResult(int64_t result, std::string_view operation, std::string
 
 bool IsAligned(uint64_t value) { return value % Buffer::kAlignment == 0; }
 
-// Returns nullopt if the file system does not report the count.
-std::optional<uint32_t> FindLinkCount(const FileDescriptor& descriptor) {
-  struct statx attributes{};
-  const int result = statx(descriptor.GetValue(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-                           STATX_NLINK, &attributes);
-  if (result < 0 || (attributes.stx_mask & STATX_NLINK) == 0) return std::nullopt;
-  return attributes.stx_nlink;
+// Returns NotFound unless `name` in the directory `root` refers to the file with `inode_number`.
+absl::Status CheckLink(int root, const std::string& name, ino_t inode_number,
+                       std::string_view full_path) {
+  struct stat attributes{};
+  RETURN_IF_ERROR(CheckResult(fstatat(root, name.c_str(), &attributes, 0), "sync", full_path));
+  if (attributes.st_ino == inode_number) return absl::OkStatus();
+  return MakeSystemError(absl::StatusCode::kNotFound, ENOENT, "sync", full_path);
 }
 
 // The blocking operations of an open file. Thread-safe.
 struct BlockingFile {
+  struct Link {
+    // The descriptor of the root directory, which each operation keeps open.
+    int root = -1;
+    std::string name;
+    ino_t inode_number = 0;
+  };
+
   // Applies also where the file system has refused direct I/O, so that misuse fails everywhere.
   absl::Status ValidateRange(uint64_t offset, uint64_t length) const {
     if (!use_direct_io || (IsAligned(offset) && IsAligned(length))) return absl::OkStatus();
@@ -110,14 +117,14 @@ struct BlockingFile {
 
   absl::Status SyncData() const {
     RETURN_IF_ERROR(CheckResult(fdatasync(descriptor.GetValue()), "sync", path));
-    if (!requires_link || FindLinkCount(descriptor) != 0U) return absl::OkStatus();
-    return MakeSystemError(absl::StatusCode::kNotFound, ENOENT, "sync", path);
+    return link ? CheckLink(link->root, link->name, link->inode_number, path) : absl::OkStatus();
   }
 
   FileDescriptor descriptor;
   std::string path;
   bool use_direct_io;
-  bool requires_link;
+  // See OpenOptions::requires_link.
+  std::optional<Link> link;
 };
 
 // The locked root directory. Thread-safe.
@@ -162,10 +169,19 @@ absl::StatusOr<std::shared_ptr<BlockingFile>> OpenBlockingFile(const RootDirecto
       errno != EINVAL) {
     return MakeDiskError("enable direct I/O on", full_path);
   }
-  // A FUSE file system can report a link count of zero for every file.
-  const bool requires_link = options.requires_link && FindLinkCount(descriptor) > 0U;
+  std::optional<BlockingFile::Link> link;
+  if (options.requires_link) {
+    struct stat attributes{};
+    RETURN_IF_ERROR(CheckResult(fstat(descriptor.GetValue(), &attributes), "stat", full_path));
+    link = {root.descriptor.GetValue(), path, attributes.st_ino};
+    // A FUSE file system need not report stable inode numbers.
+    if (fstatat(link->root, path.c_str(), &attributes, 0) == 0 &&
+        attributes.st_ino != link->inode_number) {
+      link.reset();
+    }
+  }
   return std::make_shared<BlockingFile>(std::move(descriptor), full_path, options.use_direct_io,
-                                        requires_link);
+                                        std::move(link));
 }
 
 absl::StatusOr<std::vector<DirectoryEntry>> ReadDirectory(const RootDirectory& root,

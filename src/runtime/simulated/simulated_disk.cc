@@ -88,7 +88,7 @@ class SimulatedDisk::FileHandle final : public File,
     }
     node_->inode.CompleteSync(change_count);
     ++disk_.counters_.sync_count;
-    if (options_.requires_link && !node_->is_linked) {
+    if (options_.requires_link && disk_.file_system_.FindFile(path_).value_or(nullptr) != node_) {
       co_return MakeSimulatedDiskError(ENOENT, path_);
     }
     co_return absl::OkStatus();
