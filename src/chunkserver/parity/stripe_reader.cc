@@ -44,6 +44,13 @@ StripeReader::StripeReader(ServerContext& server, ServedDisk& disk,
   }
 }
 
+void StripeReader::CheckEachRange() {
+  checks_each_range_ = true;
+  for (Member& member : members_) {
+    for (RemoteSource& source : member.sources) source.location.set_is_suspect(true);
+  }
+}
+
 void StripeReader::SetRate(uint64_t bytes_per_second) {
   limiter_.SetLimit(GetRepairRateLimit(server_.options.settings, bytes_per_second));
 }
@@ -125,6 +132,10 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
   }
   CO_ASSIGN_OR_RETURN(const std::vector<Buffer> outputs,
                       code_.ComputeMembers(buffers, output_indexes, length));
+  if (checks_each_range_) {
+    buffers[output_indexes.front()] = outputs.front();
+    CO_RETURN_IF_ERROR(code_.ComputeMembers(buffers, {}, length).status());
+  }
   co_return outputs.front();
 }
 

@@ -43,6 +43,11 @@ class StripeReader {
   // CRCs of the layout are not used.
   void DecodeForClient(MemberFetcher fetcher) { client_fetcher_ = std::move(fetcher); }
 
+  // For a chunk that cannot be decoded as a whole, so that its CRC verifies nothing. DecodeRange()
+  // then reads only replicas whose stored checksums agree with their committed CRC, and checks each
+  // result by computing a member from it.
+  void CheckEachRange();
+
   // See RepairSources::SetSilenceTimeout().
   void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
 
@@ -60,7 +65,8 @@ class StripeReader {
   Task<absl::StatusOr<Slice>> ReadSlice(uint64_t offset, uint64_t length);
 
   // Computes a range of the member `chunk_id` from as few others as possible. Without
-  // DecodeForClient(), only the committed CRC of the whole member verifies the result.
+  // DecodeForClient() or CheckEachRange(), only the committed CRC of the whole member verifies the
+  // result.
   Task<absl::StatusOr<Buffer>> DecodeRange(ChunkId chunk_id, uint64_t offset, uint64_t length);
 
  private:
@@ -85,6 +91,7 @@ class StripeReader {
   RateLimiter limiter_;
   std::vector<Member> members_;
   MemberFetcher client_fetcher_;
+  bool checks_each_range_ = false;
   Duration silence_timeout_{};
 };
 

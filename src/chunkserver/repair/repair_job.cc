@@ -175,6 +175,7 @@ Task<absl::Status> RepairJob::StorePartialReplica(proto::ChunkSummary committed,
                                                   ReplicaStore::Installation installation) {
   const std::string path = installation.temporary_path;
   CO_RETURN_IF_ERROR(co_await sources.RemoveUnverifiedLocalFiles(request_.has_listed_replicas()));
+  if (stripe_reader_) stripe_reader_->CheckEachRange();
   PartialCopy copy(
       server_, disk_, sources, committed,
       {.batch_bytes = writer_.ChooseBatchBytes(),

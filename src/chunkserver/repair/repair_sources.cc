@@ -106,6 +106,11 @@ Task<std::vector<ChunkFragment>> RepairSources::ReadIntactFragments(uint64_t off
     uint64_t unreadable_end = kMaxChunkBytes;
     absl::StatusOr<Buffer> data =
         co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
+    if (!data.ok() && decoder_) {
+      ingress_permit.reset();
+      unreadable_end = std::min(unreadable_end, offset + GetBlockLength(offset, end - offset));
+      data = co_await DecodePrefix(offset, unreadable_end - offset);
+    }
     if (data.ok()) {
       offset = fragments.emplace_back(offset, *std::move(data)).GetEnd();
     } else {

@@ -34,7 +34,7 @@ struct ChunkFragment {
 // Lifetime: the arguments of the constructor must outlive it, and it must outlive its calls.
 class RepairSources {
  public:
-  // Returns a range within one block, which only the CRC of the whole chunk verifies.
+  // Returns a range within one block, as StripeReader::DecodeRange() does.
   using Decoder = std::function<Task<absl::StatusOr<Buffer>>(uint64_t offset, uint64_t length)>;
 
   // The caller paces its reads with `request_limiter`, to which this adds their retransmissions.
@@ -50,7 +50,7 @@ class RepairSources {
   // A fetch then fails once its source has been silent for `timeout`; see CallOptions.
   void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
 
-  // Makes `decoder` a source of ReadRange(), which only the failing sources follow.
+  // Makes `decoder` the last source. ReadRange() tries the failing sources only after it.
   void SetDecoder(Decoder decoder) { decoder_ = std::move(decoder); }
 
   // A read that needs a file whose records occupy more than `max_file_bytes` fails as transient.

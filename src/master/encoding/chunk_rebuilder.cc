@@ -243,9 +243,16 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
   if (!destination || !CanDecodeMember(*layout, chunk_id)) return std::nullopt;
   if (stripe->IsCold() && attempt_count == 0) RemoveSpareSources(*layout, chunk_id);
   const size_t input_count = stripe->GetDataChunkIds().size();
+  // Some block may be undecodable. One replica stores all others, and later attempts update it.
+  const bool has_partial_replica = std::ranges::any_of(holders, [&](DiskIndex disk) {
+    return context_.GetChunks().FindReplica(chunk_id, disk) == ReplicaState::kDamaged &&
+           context_.GetCatalog().GetDisk(disk).IsMember();
+  });
   return RepairTask{.request = {.priority = candidate.is_urgent ? RepairPriority::kLastReplica
                                                                 : RepairPriority::kRepair,
                                 .needs_all_sources = true,
+                                .allows_partial_copy = attempt_count > 0 && !has_partial_replica,
+                                .allows_partial_update = attempt_count > 0,
                                 .expiry_count = attempt_count},
                     .sources = holders,
                     .stripe = layout,
