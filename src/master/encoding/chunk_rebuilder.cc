@@ -358,6 +358,19 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& cand
   const ColdOccupancy occupancy = term_.GetStripeSpreads().GetColdOccupancy(chunk_id);
   const bool is_cold =
       context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+  // A silent server that is only draining may return, and its replica would then be trimmed.
+  const bool may_return =
+      std::ranges::any_of(context_.GetChunks().GetReplicas(chunk_id), [&](Replica replica) {
+        const DiskView& view = context_.GetCatalog().GetDisk(replica.disk_index);
+        return replica.state == ReplicaState::kGood && view.condition < DiskCondition::kDead &&
+               (!view.is_reachable || view.is_reconciling);
+      });
+  if (may_return && !candidate.is_urgent) {
+    const auto crowding_disks = std::ranges::remove_if(
+        destinations, [&](DiskIndex disk) { return !occupancy.AllowsDisk(disk); });
+    destinations.erase(crowding_disks.begin(), crowding_disks.end());
+    if (destinations.empty()) return std::nullopt;
+  }
   return std::ranges::max(destinations, {}, [&](DiskIndex disk) {
     // Repair in place preserves the copyset, and reuses the intact blocks.
     const bool is_holder = std::ranges::count(holders, disk) > 0;

@@ -1,0 +1,147 @@
+// The rebuild of members whose disks are not dead, and the choice of its destination.
+#include "metadata/cluster/redundancy_policy.h"
+#include "simulation/repair/single_copy_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class AbsentMemberTest : public SingleCopyTest {
+ protected:
+  // The heartbeats of `nodes` still arrive.
+  void BlockPorts(const Nodes& nodes) {
+    for (const ServerNode* node : nodes) {
+      for (const ServerNode* peer : SelectNodes("")) {
+        if (peer != node) GetWorld().GetNetwork().PartitionOneWay(peer->GetName(), node->GetName());
+      }
+    }
+  }
+
+  bool WaitForMargin(int margin) {
+    return WaitForStatus([&](const auto& status) {
+      return status.cold().has_min_margin() && status.cold().min_margin() == margin;
+    });
+  }
+
+  bool WaitForAllMembers() {
+    return WaitForStatus([](const auto& status) { return !status.cold().has_min_margin(); });
+  }
+
+  // Returns the chunkservers of each rack with `member_count` replica files.
+  std::vector<Nodes> SelectRacks(size_t member_count) {
+    std::vector<Nodes> racks;
+    for (size_t rack = 0; rack < options_.rack_count; ++rack) {
+      Nodes nodes = SelectNodes(absl::StrFormat("chunkserver%d-", rack));
+      if (ListReplicas(nodes).size() == member_count) racks.push_back(std::move(nodes));
+    }
+    return racks;
+  }
+};
+
+TEST_F(AbsentMemberTest, MembersOnHungDisksAreRebuiltAndTheDisksCanBeDrained) {
+  StartColdCluster();
+  const Nodes nodes = ListMemberServers(3);
+  for (const ServerNode* node : nodes) node->disks.front()->GetConditions().is_stalled = true;
+  ASSERT_TRUE(WaitForMargin(3));
+
+  ASSERT_TRUE(WaitForAllMembers());
+
+  EXPECT_TRUE(WaitUntil([&] { return Drain(nodes[0]->GetName())->remaining_replicas() == 0; }));
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, MembersBehindBlockedPortsAreRebuilt) {
+  StartColdCluster();
+  BlockPorts(ListMemberServers(3));
+  ASSERT_TRUE(WaitForMargin(3));
+
+  ASSERT_TRUE(WaitForAllMembers());
+
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, DrainOfAStoppedServerRebuildsItsMemberBeforeTheDeadTimeout) {
+  options_.master.control.dead_timeout = 1h;
+  StartColdCluster();
+  const Nodes nodes = ListMemberServers(1);
+  CutPower(nodes);
+
+  EXPECT_TRUE(WaitUntil([&] { return Drain(nodes[0]->GetName())->remaining_replicas() == 0; }));
+
+  ExpectSpread();
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, UrgentRebuildDoesNotWaitForUnreachableHolders) {
+  StartColdCluster();
+  SetRepairRate(0);
+  BlockPorts(ListMemberServers(6));
+  ASSERT_TRUE(WaitForMargin(0));
+  GetWorld().RunFor(options_.master.control.GetOverdueTimeout());
+
+  SetRepairRate(1);
+
+  // One request to a holder would take this long.
+  EXPECT_TRUE(
+      WaitForStatus([](const auto& status) { return status.cold().min_margin() >= kMinSafeMargin; },
+                    options_.chunkserver.stall_timeout));
+}
+
+TEST_F(AbsentMemberTest, RebuildLeavesDestinationsThatCannotReachTheirPeers) {
+  StartColdCluster();
+  // Only these servers keep the limits of the stripe.
+  for (const size_t member_count : {0, 1}) {
+    for (const Nodes& rack : SelectRacks(member_count)) {
+      for (ServerNode* node : rack) {
+        if (!ListReplicas({node}).empty()) continue;
+        for (const ServerNode* peer : SelectNodes()) {
+          if (peer != node)
+            GetWorld().GetNetwork().PartitionOneWay(node->GetName(), peer->GetName());
+        }
+      }
+    }
+  }
+  CutPower(SelectRacks(2).front());
+  ASSERT_TRUE(WaitForMargin(4));
+
+  EXPECT_TRUE(
+      WaitForStatus([](const auto& status) { return !status.cold().has_min_margin(); }, 5min));
+}
+
+TEST_F(AbsentMemberTest, DamagedMemberOfAFullDiskIsRebuiltInPlace) {
+  StartColdCluster();
+  const ChunkId chunk_id = ListChunkIds().front();
+  const Nodes holders = ListHolders(chunk_id);
+  std::vector<Nodes> racks = SelectRacks(2);
+  std::erase_if(racks, [&](const Nodes& rack) { return std::ranges::count(rack, holders[0]) > 0; });
+  Nodes full_nodes = SelectNodes();
+  for (ServerNode* node : racks.front()) std::erase(full_nodes, node);
+  FillDisks(full_nodes);
+
+  ASSERT_EQ(DamageAllReplicas(chunk_id), 1);
+  ASSERT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.scrub().damaged_replicas_found() > 0; }));
+  GetWorld().RunFor(30s);
+
+  EXPECT_EQ(ListHolders(chunk_id), holders);
+  EXPECT_OK(CheckSpread());
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, DamagedBlockOfAStripeWithoutMarginHidesNoOtherBlock) {
+  StartColdCluster();
+  CutPower(ListMemberServers(6));
+  ASSERT_EQ(DamageAllReplicas(GetColdStripe().chunk_ids.back()), 1);
+  GetWorld().RunFor(2min);
+
+  // The dead replica and one partial one.
+  EXPECT_EQ(ListHolders(GetColdStripe().chunk_ids.front()).size(), 2U);
+  for (uint64_t offset = 0; offset < content_.size(); offset += kMiB) {
+    const FileRange range = {offset + kBlockBytes, kMiB - kBlockBytes};
+    ASSERT_OK_AND_ASSIGN(const Buffer data,
+                         client_.RunTask(client_.core->ReadFile("/data/file", range)));
+    EXPECT_TRUE(data.GetView() == content_.GetView().substr(range.offset, kMiB - kBlockBytes));
+  }
+}
+
+}  // namespace
+}  // namespace rackfs

@@ -1,0 +1,193 @@
+// Purges, trims and evacuations keep the spread of stripes, and moves reach it.
+#include <map>
+
+#include "simulation/repair/single_copy_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class SpreadRetentionTest : public SingleCopyTest {
+ protected:
+  void SetTopology(size_t rack_count, size_t chunkservers_per_rack) {
+    options_.rack_count = rack_count;
+    options_.chunkservers_per_rack = chunkservers_per_rack;
+  }
+
+  // Chunkservers 2N and 2N + 1 of each rack then have one host.
+  void ShareHosts() {
+    for (size_t rack = 0; rack < options_.rack_count; ++rack) {
+      for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {
+        options_.reported_hosts[absl::StrFormat("chunkserver%d-%d", rack, index)] =
+            absl::StrFormat("host%d-%d", rack, index / 2);
+      }
+    }
+  }
+
+  using HostSet = std::set<std::string>;
+
+  // Returns the hosts of the members of each committed stripe.
+  std::vector<std::vector<HostSet>> ListMemberHosts() {
+    std::vector<std::vector<HostSet>> stripes;
+    const auto& shards = GetState().GetStripes().GetShards();
+    for (size_t index = 0; index < shards.GetPageCount(); ++index) {
+      for (const auto& [stripe_id, stripe] : shards.GetPage(index)) {
+        if (stripe.IsPending()) continue;
+        stripes.emplace_back();
+        for (const ChunkId chunk_id : stripe.chunk_ids) {
+          HostSet& hosts = stripes.back().emplace_back();
+          for (const Replica replica : GetState().GetChunks().GetReplicas(chunk_id)) {
+            if (GetState().GetServers().IsDiskAvailable(replica.disk_index))
+              hosts.insert(GetState().GetServers().GetServerOfDisk(replica.disk_index).host);
+          }
+        }
+      }
+    }
+    return stripes;
+  }
+
+  // Returns the most members of one stripe that have all their replicas on the same three hosts.
+  int CountMembersOnOneHostSet() {
+    int max_count = 0;
+    for (const std::vector<HostSet>& members : ListMemberHosts()) {
+      std::map<HostSet, int> counts;
+      for (const HostSet& hosts : members) {
+        if (hosts.size() == kReplicaCount) max_count = std::max(max_count, ++counts[hosts]);
+      }
+    }
+    return max_count;
+  }
+
+  // Returns the most members of one stripe on one host.
+  int CountMembersOnOneHost() {
+    int max_count = 0;
+    for (const std::vector<HostSet>& members : ListMemberHosts()) {
+      std::map<std::string, int> counts;
+      for (const HostSet& hosts : members) {
+        for (const std::string& host : hosts) max_count = std::max(max_count, ++counts[host]);
+      }
+    }
+    return max_count;
+  }
+
+  bool WaitForSpread() {
+    proto::GetClusterStatusRequest request;
+    request.set_starts_encoding(true);
+    return WaitForStatus(
+        [&](const auto& /*status*/) {
+          const auto parity = client_.RunTask(client_.core->GetClusterStatus(request))->parity();
+          return parity.stripes() > 0 && !parity.is_spread_pending() && !parity.is_counting() &&
+                 parity.chunks_without_parity() + parity.pending_stripes() == 0;
+        },
+        5min);
+  }
+};
+
+TEST_F(SpreadRetentionTest, PurgeKeepsTheStripesOfOtherFilesOnDistinctServers) {
+  SetTopology(23, 6);
+  StartCluster(0);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(16 * kKiB));
+  for (int index = 0; index < 400; ++index) {
+    ASSERT_OK(WriteFile(absl::StrCat("/data/", index)));
+    // Each client has its own chunks.
+    client_.process->Kill();
+    client_ = cluster_->StartClient("client");
+  }
+  GetWorld().RunFor(30s);
+  ASSERT_TRUE(WaitForSpread());
+  ASSERT_TRUE(WaitUntil([&] { return CountMembersOnOneHost() == 1; }));
+  SetRebalanceRate(0);
+  for (int index = 0; index < 400; ++index) {
+    if (index % 5 >= 2) ASSERT_OK(Purge(absl::StrCat("/data/", index)));
+  }
+
+  SetRebalanceRate(1);
+
+  int max_count = 0;
+  EXPECT_TRUE(WaitUntil([&] {
+    max_count = std::max(max_count, CountMembersOnOneHost());
+    size_t data_count = 0;
+    for (const std::vector<HostSet>& members : ListMemberHosts()) data_count += members.size() - 2;
+    return data_count == 160;
+  }));
+  EXPECT_EQ(max_count, 1);
+}
+
+TEST_F(SpreadRetentionTest, TrimsAfterTheReturnOfARackKeepTheSpread) {
+  SetTopology(4, 3);
+  options_.master.parity_interval = 1h;
+  StartCluster(300);
+  const Nodes rack = SelectNodes("chunkserver3-");
+  CutPower(rack);
+  ASSERT_TRUE(WaitForRepair(3));
+  ASSERT_TRUE(WaitForSpread());
+  ASSERT_LE(CountMembersOnOneHostSet(), 2);
+
+  StartNodes(rack);
+
+  int max_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    GetWorld().RunFor(50ms);
+    max_count = std::max(max_count, CountMembersOnOneHostSet());
+  }
+  EXPECT_LE(max_count, 2);
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().surplus() == 0; }));
+}
+
+TEST_F(SpreadRetentionTest, StripeOfThreeServersIsSpreadOverThreeRacksOfThree) {
+  SetTopology(3, 3);
+  StartCluster(0);
+  Nodes new_nodes = SelectNodes();
+  std::erase_if(new_nodes, [](const ServerNode* node) { return node->GetName().ends_with("-0"); });
+  CutPower(new_nodes);
+  ASSERT_TRUE(WaitForRepair(new_nodes.size()));
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(38 * kMiB));
+  ASSERT_OK(Purge("/data/file"));
+  ASSERT_OK(WriteFile("/data/file"));
+  GetWorld().RunFor(15s);
+
+  StartNodes(new_nodes);
+
+  EXPECT_TRUE(WaitForSpread());
+  EXPECT_LE(CountMembersOnOneHostSet(), 2);
+  ExpectContent();
+}
+
+TEST_F(SpreadRetentionTest, StandardStripesCountAHostAsOneServer) {
+  SetTopology(5, 4);
+  ShareHosts();
+  StartCluster(64);
+  ASSERT_TRUE(WaitForSpread());
+  EXPECT_EQ(CountMembersOnOneHostSet(), 1);
+}
+
+TEST_F(SpreadRetentionTest, ColdStripesHaveOneMemberOnEachHostAlsoAfterARebuild) {
+  SetTopology(10, 4);
+  ShareHosts();
+  StartColdCluster(3);
+  EXPECT_EQ(CountMembersOnOneHost(), 1);
+
+  CutPower(SelectNodes("chunkserver9-"));
+  ASSERT_TRUE(WaitForRepair(4));
+  ASSERT_TRUE(WaitForConversion());
+
+  EXPECT_EQ(CountMembersOnOneHost(), 1);
+}
+
+TEST_F(SpreadRetentionTest, EvacuationOfWorkingDisksCrowdsNoColdStripe) {
+  StartColdCluster();
+  // The other racks have room for 16 of the 18 members.
+  Nodes nodes = SelectNodes("chunkserver8-");
+  std::ranges::copy(SelectNodes("chunkserver9-"), std::back_inserter(nodes));
+  for (int count = 0; count < 6; ++count) {
+    CutPower(nodes);
+    GetWorld().RunFor(8s);
+    StartNodes(nodes);
+    GetWorld().RunFor(10s);
+  }
+
+  ASSERT_EQ(FetchStatus().faults(0).state(), "unhealthy");
+  EXPECT_OK(CheckSpread());
+}
+
+}  // namespace
+}  // namespace rackfs
