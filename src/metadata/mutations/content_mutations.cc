@@ -360,6 +360,10 @@ absl::Status Mutation::ExtendPreparedFile(const proto::Concatenate& request,
   const StagingCharge growth = GetGrowthCharge(tables_.inodes[slot], plan.size);
   RETURN_IF_ERROR(
       tables_.teams.CheckQuota(staging.team_id, -parts.active, growth.trashed - parts.trashed));
+  // The parts offset the quota, but remain until the final step.
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
+    RETURN_IF_ERROR(tables_.teams.CheckTotalBytes(staging.team_id, growth.trashed.byte_count));
+  }
   ReplaceContent(slot, plan);
   return absl::OkStatus();
 }

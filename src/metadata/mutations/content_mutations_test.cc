@@ -111,6 +111,40 @@ TEST_F(ContentTest, RefusesSizesBeyondTheLimit) {
   EXPECT_EQ(GetFileInfo("/").value().size(), uint64_t{kMaxTeamBytes});
 }
 
+class TeamLimitTest : public ContentTest {
+ protected:
+  // Fills the team to its limit, and then adds a part to a prepared file.
+  absl::Status ApplyStepAtTheLimit(FeatureLevel level) {
+    ApplyText(StrFormat("cluster {raise_feature_level {feature_level: %d}}", level));
+    EXPECT_OK(PutFile("/f", 1));
+    const FileId part_id = StageFile("/g", 1);
+    EXPECT_OK(Mutate(StrFormat("truncate {file {path: '/f'} size: %d}", kMaxFileBytes)));
+    EXPECT_OK(
+        Mutate(StrFormat("truncate {file {file_id: %d} size: %d}", part_id, kMaxFileBytes - 1)));
+    const proto::FileInfo prepared =
+        Mutate("concatenate {sources {file {path: '/f'} length: 1} target {path: '/g'} step {}}")
+            .value()
+            .file();
+    int index = 0;
+    while (Mutate(StrFormat("create_snapshot {source: '/f' destination: '/%d'}", index)).ok()) {
+      ++index;
+    }
+    return Mutate(StrFormat("concatenate {sources {file {file_id: %d}} discarded_file_ids: %d "
+                            "target {path: '/g'} step {prepared_file_id: %d start_version: %d}}",
+                            part_id, part_id, prepared.file_id(), prepared.version()))
+        .status();
+  }
+};
+
+TEST_F(TeamLimitTest, ConcatenationStepBeyondTheLimitIsRefused) {
+  EXPECT_THAT(ApplyStepAtTheLimit(kFeatureLevel5), HasReason(ErrorReason::kQuotaExceeded));
+}
+
+TEST_F(TeamLimitTest, StateBeyondTheLimitLoadsAtLevel4) {
+  ASSERT_OK(ApplyStepAtTheLimit(kFeatureLevel4));
+  EXPECT_OK(LoadRecords(GetRecords(), GetState()));
+}
+
 TEST_F(ContentTest, LookupIsCutToRangeAndPaged) {
   ASSERT_OK(CommitData("create {path: '/f'}", 10, 3000));
   ASSERT_OK_AND_ASSIGN(const auto lookup,

@@ -21,8 +21,10 @@ bool IsDirectorySlot(const InodeTable& inodes, InodeSlot slot) {
   return slot < inodes.GetSlotCount() && inodes[slot].IsDirectory();
 }
 
+// Only keeps sums from overflowing. A team can exceed kMaxTeamBytes by the copy for a hold, and
+// below level 5 by a step of a concatenation, and a state that the log has reached must load.
 bool IsWithinLimits(const Usage& usage) {
-  return usage.byte_count <= kMaxTeamBytes &&
+  return usage.byte_count < 2 * kMaxTeamBytes &&
          usage.GetEntryCount() <= kMaxEntryCount + static_cast<int64_t>(kMaxTeamCount);
 }
 
