@@ -88,13 +88,24 @@ Task<absl::Status> DownloadSnapshot(Runtime& runtime, RpcClient& rpc_client,
     deadline = runtime.GetTime() + timeout;
     return true;
   };
+  // Only bytes beyond those of all earlier attempts count, so that repeated failures end.
+  uint64_t max_offset = 0;
+  const SnapshotConsumer consume_and_record =
+      [&](SnapshotDownload& download) -> Task<absl::Status> {
+    const absl::Status status = co_await consume_snapshot(download);
+    if (download.GetOffset() > max_offset) {
+      max_offset = download.GetOffset();
+      deadline = runtime.GetTime() + timeout;
+    }
+    co_return status;
+  };
   // The followers are asked too while the leader's snapshot does not advance, as on a full disk.
   const Duration stall_timeout = timeout / 4;
   TimePoint stall_deadline = runtime.GetTime() + stall_timeout;
   for (size_t attempt = 0;; ++attempt) {
     const Address address = leader_hint.value_or(members[attempt % members.size()].address);
     const absl::Status status = co_await TryDownload(runtime, rpc_client, options, address,
-                                                     read_position, consume_snapshot);
+                                                     read_position, consume_and_record);
     if (status.ok()) co_return status;
     const bool is_snapshot_pending = GetDetail(status, ErrorDetail::kProgressCount).has_value();
     if (record_progress(address, status) || !is_snapshot_pending) {
@@ -106,7 +117,7 @@ Task<absl::Status> DownloadSnapshot(Runtime& runtime, RpcClient& rpc_client,
     for (const Member& member : members) {
       if (runtime.GetTime() <= stall_deadline || member.address == address) continue;
       const absl::Status follower_status = co_await TryFollowerDownload(
-          runtime, rpc_client, options, member.address, read_position, consume_snapshot);
+          runtime, rpc_client, options, member.address, read_position, consume_and_record);
       if (!MayRepeatDownload(follower_status))
         co_return AddContext(follower_status, "export backup");
       record_progress(member.address, follower_status);

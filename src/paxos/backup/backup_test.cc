@@ -109,6 +109,18 @@ TEST_F(BackupTest, ExportOutlastsItsTimeoutWhileTheSnapshotAdvances) {
   EXPECT_OK(Export());
 }
 
+TEST_F(BackupTest, ExportOutlastsAFailoverAfterALongDownload) {
+  group_.SetSnapshotPaddingBytes(32 * kMiB);
+  group_.GetOptions().settings.snapshot_transfer_rate = kMiB;
+  StartGroup(1);
+  SimulatedMaster& leader = group_.WaitForLeader();
+  world_.GetEvents().ScheduleAfter(20s, [&] { leader.host.CutPower(); });
+
+  EXPECT_OK(Export());
+
+  EXPECT_FALSE(leader.IsRunning());
+}
+
 class FullLeaderBackupTest : public BackupTest {
  protected:
   SimulatedMaster& StartGroupWithFullLeader() {

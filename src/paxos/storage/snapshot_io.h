@@ -41,6 +41,9 @@ class SnapshotDownload {
   // A SnapshotSource, for a caller that needs only the first records.
   Task<absl::StatusOr<Buffer>> ReadPiece(uint64_t offset);
 
+  // The offset of the last piece that was requested.
+  uint64_t GetOffset() const { return request_.offset(); }
+
  private:
   Runtime& runtime_;
   RpcClient& rpc_client_;
