@@ -74,7 +74,8 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
     master.set_address(member.member.address);
     master.set_rack(member.member.rack);
     master.set_is_reachable(member.is_reachable);
-    master.set_is_recovered(member.IsUpToDate());
+    master.set_is_recovered(member.IsUpToDate() &&
+                            !liveness_.IsPeerUnconfirmed(member.member.name));
     master.set_durable_log_index(member.durable_log_index);
     master.set_release_version(liveness_.GetMasterVersion(member.member.name));
   }

@@ -254,6 +254,27 @@ TEST_F(HistoryConfirmationTest, AcceptedMastersChangeNothingUntilAQuorumHasStore
             RestoreState::kRestored);
 }
 
+TEST_F(HistoryConfirmationTest, MasterThatReceivesNoHeartbeatsIsNotAvailable) {
+  StartCluster(1);
+  Nodes followers = SelectNodes("master");
+  std::erase(followers, cluster_->FindLeader());
+  const auto count_available_masters = [&] {
+    const proto::ClusterStatus status = FetchStatus();
+    return std::ranges::count_if(status.masters(), &proto::ClusterStatus::Master::is_recovered);
+  };
+  GetWorld().RunFor(5s);
+  ASSERT_EQ(count_available_masters(), std::ssize(followers) + 1);
+  CutPower({followers[0]});
+  for (const ServerNode* server : SelectNodes()) {
+    GetWorld().GetNetwork().PartitionOneWay(server->GetName(), followers[0]->GetName());
+  }
+
+  StartNodes({followers[0]});
+  GetWorld().RunFor(30s);
+
+  EXPECT_EQ(count_available_masters(), std::ssize(followers));
+}
+
 TEST_F(HistoryConfirmationTest, StateBeforeTheLastBackupIsAcceptedOnlyWithTheOption) {
   StartCluster(1);
   CreateBackup("older");

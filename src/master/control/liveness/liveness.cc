@@ -119,6 +119,12 @@ bool LivenessMonitor::HasConfirmedPeer() const {
   });
 }
 
+bool LivenessMonitor::IsPeerUnconfirmed(const std::string& name) const {
+  if (name == master_name_ || !AllowsChanges(context_.GetRestoreState())) return false;
+  const auto view = peer_views_.find(name);
+  return view == peer_views_.end() || !view->second.confirmed_history;
+}
+
 Duration LivenessMonitor::GetCarriedOutageTime(ServerIndex server_index) const {
   return std::max(GetSilence(outage_balances_, server_index) - settings_.dead_timeout, Duration());
 }

@@ -110,6 +110,9 @@ class LivenessMonitor {
   // True if a server quorum has confirmed the current history of this master to a running peer.
   // A report from before the end of this master's last isolation does not count.
   bool HasConfirmedPeer() const;
+  // True if this master is confirmed, but the last view of the peer `name` was not. Such a peer
+  // would serve nothing as the leader, for example because it receives no heartbeats.
+  bool IsPeerUnconfirmed(const std::string& name) const;
 
   // True if a heartbeat of the server has arrived since this master was last cut off from a
   // majority of the masters. An earlier one cannot show what that majority has committed meanwhile.
