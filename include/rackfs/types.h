@@ -236,6 +236,8 @@ struct RenameOptions {
   // Ignored by a leader before release 0.3.0. Fails with ErrorReason::kFileChanged unless the
   // destination has this id.
   std::optional<uint64_t> expected_destination_id;
+  // Like RemoveOptions::expected_version.
+  std::optional<uint64_t> expected_destination_version;
 };
 
 enum class EntryKind { kAny, kFile, kDirectory };
@@ -254,6 +256,9 @@ struct RemoveOptions {
   bool removes_empty_parents = false;
   // As in CreateDirectoryOptions.
   std::optional<uint64_t> unchanged_since_version;
+  // Fails with ErrorReason::kFileChanged if the file has another FileInfo::version. Below feature
+  // level 5, that check is a separate step directly before the removal.
+  std::optional<uint64_t> expected_version;
 };
 
 struct UndeleteOptions {
@@ -268,8 +273,8 @@ struct UndeleteTreeOptions {
   int64_t deleted_after_unix_ms = 0;
   // Replaces the path of the tree. Defaults to the original path.
   std::string destination;
-  // Restores the oldest entry of each path instead. In a directory that the call has restored, it
-  // moves the later version to the trash.
+  // Restores the tree as it was at that time instead, and moves later versions of its files to the
+  // trash. docs/security.md has the rules.
   bool selects_oldest = false;
 };
 
@@ -284,6 +289,9 @@ struct UndeleteTreeResult {
   // The number of trash entries. A directory that was deleted with its content counts as one.
   uint64_t restored_count = 0;
   std::vector<UndeleteConflict> conflicts;
+  // With `selects_oldest`, the other versions that it has moved to the trash or left there. For a
+  // file below a deleted directory, `trash_id` is that of the directory.
+  std::vector<UndeleteConflict> superseded_files;
 };
 
 struct TrashEntry {

@@ -19,6 +19,29 @@ Task<absl::Status> MutateForStatus(ClientContext& context, proto::MutationReques
   co_return (co_await context.session.ApplyMutation(std::move(request))).status();
 }
 
+// Applies a removal or rename with the condition that `path` has `expected_version`. Masters below
+// feature level 5 cannot check that, so a lookup does.
+Task<absl::Status> MutateIfUnchanged(ClientContext& context, proto::MutationRequest request,
+                                     std::string path, uint64_t expected_version) {
+  CO_ASSIGN_OR_RETURN(const FeatureLevel level, co_await context.session.GetFeatureLevel());
+  if (level < kFeatureLevel5) {
+    proto::QueryRequest query;
+    query.mutable_get_file_info()->mutable_file()->set_path(path);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await context.masters.SendQuery(std::move(query)));
+    if (const uint64_t version = response.file().version(); version != expected_version) {
+      co_return WithReason(absl::AbortedError(absl::StrFormat(
+                               "%s has changed: expected_version=%d actual_version=%d", path,
+                               expected_version, version)),
+                           ErrorReason::kFileChanged);
+    }
+  } else if (request.has_remove()) {
+    request.mutable_remove()->set_expected_version(expected_version);
+  } else {
+    request.mutable_rename()->set_expected_destination_version(expected_version);
+  }
+  co_return co_await MutateForStatus(context, std::move(request));
+}
+
 Task<absl::StatusOr<FileInfo>> MutateForFile(ClientContext& context,
                                              proto::MutationRequest request) {
   CO_ASSIGN_OR_RETURN(const auto response,
@@ -166,17 +189,20 @@ Task<absl::Status> ClientCore::Rename(std::string source, std::string destinatio
   proto::MutationRequest request;
   proto::Rename& operation = *request.mutable_rename();
   operation.set_source(std::move(source));
-  operation.set_destination(std::move(destination));
+  operation.set_destination(destination);
   operation.set_overwrite(options.overwrite);
   if (options.expected_destination_id)
     operation.set_expected_destination_id(*options.expected_destination_id);
+  if (const auto version = options.expected_destination_version) {
+    return MutateIfUnchanged(*context_, std::move(request), std::move(destination), *version);
+  }
   return MutateForStatus(*context_, std::move(request));
 }
 
 Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
   proto::MutationRequest request;
   proto::Remove& operation = *request.mutable_remove();
-  operation.set_path(std::move(path));
+  operation.set_path(path);
   operation.set_recursive(options.recursive);
   operation.set_purge(options.purge);
   operation.set_expects_no_attributes(options.expects_no_attributes);
@@ -186,6 +212,9 @@ Task<absl::Status> ClientCore::Remove(std::string path, RemoveOptions options) {
     operation.set_unchanged_since_version(*version);
   }
   operation.set_expected_kind(static_cast<proto::Remove::Kind>(options.expected_kind));
+  if (const auto version = options.expected_version) {
+    return MutateIfUnchanged(*context_, std::move(request), std::move(path), *version);
+  }
   return MutateForStatus(*context_, std::move(request));
 }
 

@@ -82,6 +82,9 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
 
 const std::initializer_list<const char*> kLevel5FieldNames = {
     // One name for each line, in alphabetical order.
+    "rackfs.proto.Remove.expected_version",
+    "rackfs.proto.Rename.expected_destination_version",
+    "rackfs.proto.Undelete.recovery_time_unix_ms",
 };
 
 using LevelMap = absl::flat_hash_map<const FieldDescriptor*, FeatureLevel>;

@@ -69,6 +69,10 @@ absl::Status RestoreTree(Client& client, const std::string& path, const std::str
   if (absl::IsNotFound(result.status())) return AddHint(result.status(), kListHint);
   RETURN_IF_ERROR(result.status());
   PrintLine("Restored " + FormatCount(result->restored_count, "item"));
+  for (const UndeleteConflict& file : result->superseded_files) {
+    PrintError(
+        absl::StrFormat("other version in the trash: id=%d path=%s", file.trash_id, file.path));
+  }
   for (const UndeleteConflict& conflict : result->conflicts) {
     PrintError(absl::StrFormat("not restored: id=%d path=%s", conflict.trash_id, conflict.path));
   }
@@ -88,7 +92,7 @@ void AddUndeleteCommand(Command& root) {
       "--deleted-after", "TIME",
       "With -r, ignore earlier deletions: YYYY-MM-DD in UTC, or an RFC 3339 time");
   const auto& selects_oldest =
-      command.AddFlag("--oldest", "With -r, restore the oldest version of each path");
+      command.AddFlag("--oldest", "With -r, restore the tree as it was before the deletions");
   const auto& trash_id = command.AddCountOption("--id", "Trash entry (default: the newest)");
   const auto& destination = command.AddOption("--to", "PATH", "Restore under another path");
   SetClientAction(command, [&](Client& client) {

@@ -48,6 +48,11 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
   }
 }
 
+Task<absl::StatusOr<FeatureLevel>> ClientSession::GetFeatureLevel() {
+  CO_RETURN_IF_ERROR(co_await EnsureOpen({.deadline = runtime_.GetTime() + timeout_}));
+  co_return feature_level_;
+}
+
 Task<> ClientSession::DiscardStagingFile(FileId file_id) {
   proto::MutationRequest request;
   request.mutable_discard_staging_files()->add_file_ids(file_id);
@@ -88,6 +93,7 @@ Task<absl::Status> ClientSession::EnsureOpen(MasterCallOptions options) {
       }
       if (open_status_.ok()) {
         session_id_ = response->session_id();
+        feature_level_ = response->feature_level();
         next_sequence_ = 1;
         pending_sequences_.clear();
         runtime_.Spawn(KeepAlive(session_id_));

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include "client/masters/master_client.h"
+#include "common/feature_level.h"
 #include "common/identifiers.h"
 #include "runtime/synchronization.h"
 
@@ -41,6 +42,9 @@ class ClientSession {
   // Later mutations fail with Cancelled.
   Task<absl::Status> Close(TimePoint deadline);
 
+  // Opens the session, and returns the level that the cluster had then.
+  Task<absl::StatusOr<FeatureLevel>> GetFeatureLevel();
+
   // Zero while no session is open.
   SessionId GetSessionId() const { return session_id_; }
 
@@ -66,6 +70,7 @@ class ClientSession {
   Duration timeout_;
   ConditionVariable state_change_;
   SessionId session_id_ = 0;
+  FeatureLevel feature_level_ = 0;
   bool is_opening_ = false;
   bool is_closed_ = false;
   absl::Status open_status_;

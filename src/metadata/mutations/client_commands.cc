@@ -116,7 +116,7 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
   }
   return Mutation(tables, GetCaller(command), command.is_server(), session_id, time_unix_ms,
                   response)
-      .ExecuteWithKey(request, tables.teams.GetKeyOptions(GetPrincipal(command)));
+      .ExecuteWithKey(request, command.key_id(), tables.teams.GetKeyOptions(GetPrincipal(command)));
 }
 
 // Returns a serialized MutationResponse. Adds to `committed_bytes` if it applies a commit.

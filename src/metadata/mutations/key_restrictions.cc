@@ -1,7 +1,10 @@
 // What Mutation does for an access key with proto::KeyOptions.
+#include <algorithm>
 #include <chrono>
+#include <vector>
 
 #include "common/status.h"
+#include "metadata/mutations/client_commands.h"
 #include "metadata/mutations/mutation.h"
 #include "metadata/teams/key_path.h"
 
@@ -44,9 +47,26 @@ std::optional<proto::FileReference> FindChangedEntry(const Request& request) {
   }
 }
 
+// Returns the files that `request` changes, publishes or discards if they are staging files.
+std::vector<FileId> ListChangedStagingIds(const Request& request) {
+  std::vector<FileId> file_ids = {
+      FindChangedEntry(request).value_or(proto::FileReference()).file_id(),
+      request.publish_staging_file().file_id(), request.append_staging_file().staging_file_id(),
+      request.concatenate().staging_file_id()};
+  for (const auto* ids :
+       {&request.discard_staging_files().file_ids(), &request.concatenate().discarded_file_ids(),
+        &request.create_staging_file().replaced_file_ids()}) {
+    file_ids.insert(file_ids.end(), ids->begin(), ids->end());
+  }
+  return file_ids;
+}
+
 }  // namespace
 
-absl::Status Mutation::ExecuteWithKey(const Request& request, const proto::KeyOptions& key) {
+absl::Status Mutation::ExecuteWithKey(const Request& request, uint64_t key_id,
+                                      const proto::KeyOptions& key) {
+  const bool has_level_5 = tables_.cluster.HasFeatureLevel(kFeatureLevel5);
+  if (has_level_5) key_id_ = key_id;
   if (request.has_refusal() || !IsRestricted(key)) return Execute(request);
   if (request.has_create_access_key() || request.has_create_read_only_key() ||
       request.has_create_key_with_options() || request.has_revoke_access_key() ||
@@ -54,11 +74,35 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, const proto::KeyOp
     return MakeRestrictionError("restrictions", "manage keys or grants");
   }
   if (!key.path().empty()) RETURN_IF_ERROR(CheckKeyPath(tables_, caller_, key.path(), request));
+  if (has_level_5) {
+    min_pruned_depth_ = std::max<size_t>(min_pruned_depth_, std::ranges::count(key.path(), '/'));
+  }
   if (!key.forbids_purge()) return Execute(request);
 
   RETURN_IF_ERROR(CheckNoPurge(request));
+  if (!has_level_5) return ExecuteWithCopy(request);
+  RETURN_IF_ERROR(CheckOwnStagingFiles(request));
+  tree_.SetNoPurgeKey();
+  const uint64_t previous_sequence = tables_.last_sequence;
+  RETURN_IF_ERROR(ExecuteWithCopy(request));
+  if (!response_.has_file()) return absl::OkStatus();
+  const FileId file_id = response_.file().file_id();
+  if (const Inode& inode = tables_.inodes[static_cast<InodeSlot>(file_id)];
+      !inode.IsDirectory() && inode.state == InodeState::kLinked &&
+      (inode.link_sequence > previous_sequence || FindChangedEntry(request))) {
+    tables_.sessions.RecordChangedFile(tables_.sessions.GetMutable(session_id_), file_id,
+                                       inode.change_time_unix_ns);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::ExecuteWithCopy(const Request& request) {
   ASSIGN_OR_RETURN(const std::optional<InodeSlot> slot, FindEndangeredFile(request));
-  if (!slot) return Execute(request);
+  if (!slot) {
+    const bool records_rename =
+        request.has_rename() && tables_.cluster.HasFeatureLevel(kFeatureLevel5);
+    return records_rename ? RenameWithRecord(request.rename()) : Execute(request);
+  }
   if (const size_t segment_count = tables_.inodes[*slot].GetFile().extents.segments.GetCount();
       segment_count > kMaxImplicitCopySegments) {
     return MakePurgeError(absl::StrFormat(
@@ -74,6 +118,50 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, const proto::KeyOp
   const absl::Status status = Execute(request);
   if (!status.ok()) tree_.ReleaseInode(copy);
   return status;
+}
+
+absl::Status Mutation::RenameWithRecord(const proto::Rename& request) {
+  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
+                                                                 proto::ACCESS_LEVEL_WRITE));
+  if (!tables_.inodes[source.slot].IsDirectory()) return Rename(request);
+  RETURN_IF_ERROR(tables_.teams.CheckQuota(source.team_id, {}, {.directory_count = 1}));
+  const int64_t change_time_unix_ns = tables_.inodes[source.slot].change_time_unix_ns;
+  RETURN_IF_ERROR(Rename(request));
+  std::string renamed_path = GetInodePath(tables_, source.slot);
+  if (renamed_path == source.GetCanonicalPath()) return absl::OkStatus();
+  const InodeSlot record = tree_.CreateDirectory();
+  const Inode& directory = tables_.inodes[source.slot];
+  const std::string attributes = directory.extras.GetAttributes();
+  const int64_t modification_time_unix_ns = directory.modification_time_unix_ns;
+  Inode& inode = tables_.inodes.GetMutable(record);
+  inode.extras.SetAttributes(attributes);
+  inode.modification_time_unix_ns = modification_time_unix_ns;
+  inode.change_time_unix_ns = change_time_unix_ns;
+  tree_.TrashInode(record, source.GetCanonicalPath(), source.team_id, std::move(renamed_path));
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::CheckOwnStagingFiles(const Request& request) const {
+  const InodeTable& inodes = tables_.inodes;
+  std::vector<FileId> file_ids = ListChangedStagingIds(request);
+  // An existing file is taken over.
+  const auto& keyed_files = inodes.GetIndexes().keyed_staging;
+  if (const auto file = keyed_files.find({caller_, request.create_staging_file().key()});
+      file != keyed_files.end()) {
+    file_ids.push_back(inodes.GetFileId(file->second));
+  }
+  for (const FileId file_id : file_ids) {
+    const std::optional<InodeSlot> slot = inodes.FindInode(file_id);
+    if (!slot || inodes[*slot].state != InodeState::kStaged) continue;
+    // The creator is unknown for a file from an earlier feature level.
+    const uint64_t creator_key_id = inodes[*slot].GetDetachment()->creator_key_id;
+    if (creator_key_id != 0 && creator_key_id != key_id_) {
+      return MakePurgeError(
+          "change the unfinished upload of another key; `rackfs uploads abort` with an "
+          "unrestricted key discards it");
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Mutation::CheckNoPurge(const Request& request) const {
@@ -110,13 +198,21 @@ absl::StatusOr<std::optional<InodeSlot>> Mutation::FindEndangeredFile(
 
   const uint64_t size = inode.GetFile().extents.GetSize();
   const proto::Commit::WriteAt& write = request.commit().write_at();
-  const bool destroys_bytes =
+  bool destroys_bytes =
       (request.commit().has_write_at() && write.offset() < size && !write.expects_no_data()) ||
       (request.has_truncate() && request.truncate().size() < size);
   // Sessions and versions draw from one counter.
-  const bool is_being_written =
-      inode.GetFile().version > session_id_ &&
-      inode.change_time_unix_ns > tree_.GetTimeUnixNs() - kMaxWriteGap.count();
+  bool is_being_written = inode.GetFile().version > session_id_ &&
+                          inode.change_time_unix_ns > tree_.GetTimeUnixNs() - kMaxWriteGap.count();
+  if (is_being_written && tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
+    // The last change may be that of another client.
+    const auto& changed_files = tables_.sessions.FindSession(session_id_)->changed_files;
+    const auto change = changed_files.find(tables_.inodes.GetFileId(file.slot));
+    is_being_written = change != changed_files.end() && change->second == inode.change_time_unix_ns;
+    if (destroys_bytes && request.has_commit()) {
+      destroys_bytes = !CheckNoData(file.slot, write.offset(), CountCommittedBytes(request)).ok();
+    }
+  }
   if (is_being_written && !destroys_bytes) return std::nullopt;
   return file.slot;
 }

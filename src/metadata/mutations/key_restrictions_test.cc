@@ -25,6 +25,94 @@ class KeyRestrictionsTest : public StateFixture {
   size_t CountTrashEntries() { return ListTrashPaths("/video").size(); }
 };
 
+class Level5KeyRestrictionsTest : public KeyRestrictionsTest {
+ protected:
+  void SetUp() override {
+    KeyRestrictionsTest::SetUp();
+    ApplyText("cluster {raise_feature_level {feature_level: 5}}");
+  }
+};
+
+TEST_F(Level5KeyRestrictionsTest, CopiesAFileThatAnotherClientHasJustWritten) {
+  AddKey("options {forbids_purge: true}");
+  ASSERT_OK(PutFile("/video/file", 10));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  AppendToFile();
+  EXPECT_EQ(CountTrashEntries(), 0);
+
+  SelectClient("video");
+  AppendToFile();
+  SelectClient("key");
+  ASSERT_OK(Mutate("open_or_create_file {path: '/video/file'}"));
+  AppendToFile();
+  AppendToFile();
+  EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(Level5KeyRestrictionsTest, FillsTheHolesOfANewFileWithoutCopies) {
+  AddKey("options {forbids_purge: true}");
+  ASSERT_OK(Mutate("open_or_create_file {path: '/video/file'}"));
+  const auto write_range = [&](int offset) {
+    return CommitData(StrFormat("file {path: '/video/file'} write_at {offset: %d}", offset), 10);
+  };
+  for (const int offset : {30, 0, 20}) ASSERT_OK(write_range(offset));
+  EXPECT_EQ(CountTrashEntries(), 0);
+  ASSERT_OK(write_range(11));
+  EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(Level5KeyRestrictionsTest, LeavesTheUploadsOfOtherKeys) {
+  const FileId file_id = StageFile("/video/staged", 10, "name");
+  AddKey("options {forbids_purge: true}");
+  const FileId own_id = StageFile("/video/own", 10, "own");
+
+  for (const std::string& request :
+       {StrFormat("discard_staging_files {file_ids: %d}", file_id),
+        StrFormat("truncate {file {file_id: %d}}", file_id),
+        StrFormat("publish_staging_file {file_id: %d expected_size: 10 target {path: '/video/a'}}",
+                  file_id),
+        StrFormat("concatenate {staging_file_id: %d}", file_id),
+        StrFormat("concatenate {target {path: '/video/a'} discarded_file_ids: %d}", file_id),
+        StrFormat("create_staging_file {target {path: '/video/a'} replaced_file_ids: %d}", file_id),
+        std::string("create_staging_file {key: 'name' target {path: '/video/a'}}")}) {
+    EXPECT_THAT(Mutate(request), HasCode(StatusCode::kPermissionDenied)) << request;
+  }
+  EXPECT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", own_id)));
+}
+
+TEST_F(Level5KeyRestrictionsTest, PrunesNoDirectoryAboveThePath) {
+  ASSERT_OK(PutFile("/video/a/b/c/d/file", 10));
+  AddKey("options {path: '/video/a/b/c'}");
+  ASSERT_OK(Mutate("remove {path: '/video/a/b/c/d/file' removes_empty_parents: true}"));
+  SelectClient("video");
+  EXPECT_THAT(ListNames("/video/a/b"), IsEmpty());
+}
+
+TEST_F(Level5KeyRestrictionsTest, RecordsTheRenameOfADirectoryAndOrdersDeletions) {
+  ASSERT_OK(PutFile("/video/z/file", 10));
+  AddKey("options {forbids_purge: true}");
+  ASSERT_OK(Mutate("rename {source: '/video/z' destination: '/video/a'}"));
+  ASSERT_OK(Mutate("remove {path: '/video/a' recursive: true}"));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+
+  const auto entries = Query("list_trash {path: '/video'}")->trash_entries();
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[1].renamed_path(), "/video/a");
+  EXPECT_EQ(entries[0].deletion_time_unix_ms(), entries[1].deletion_time_unix_ms());
+  EXPECT_GT(entries[0].sequence(), entries[1].sequence());
+}
+
+TEST_F(KeyRestrictionsTest, CapacityRevealsNoNameOutsideThePath) {
+  ASSERT_OK(PutFile("/video/b/file", 10));
+  AddKey("options {path: '/video/a'}");
+  for (const char* path : {"/video/b", "/video/absent", "/video/b/file/inner"}) {
+    EXPECT_THAT(Query(StrFormat("get_capacity {file {path: '%s'}}", path)),
+                HasCode(StatusCode::kPermissionDenied));
+  }
+  EXPECT_OK(Query("get_capacity {file {path: '/video'}}"));
+  EXPECT_OK(Query("get_capacity {}"));
+}
+
 TEST_F(KeyRestrictionsTest, AppendsShareACopyUntilTheyPauseForAMinute) {
   ASSERT_OK(PutFile("/video/file", 10));
   AddKey("options {forbids_purge: true}");

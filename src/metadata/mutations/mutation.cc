@@ -208,13 +208,7 @@ absl::StatusOr<Mutation::Publication> Mutation::PlanPublication(
                         options.expected_file_id(), file_id));
   }
   if (options.has_expected_version()) {
-    const Inode& inode = tables_.inodes[path.slot];
-    const uint64_t version = inode.IsDirectory() ? 0 : inode.GetFile().version;
-    if (options.expected_version() != version) {
-      return MakeFileChangedError(
-          absl::StrFormat("%s has changed: expected_version=%d actual_version=%d", options.path(),
-                          options.expected_version(), version));
-    }
+    RETURN_IF_ERROR(CheckVersion(path, options.path(), options.expected_version()));
   }
   if (options.has_absent_since_version() &&
       tables_.removal_history.MayHaveRemoval(path.team_id, path.components,
@@ -240,6 +234,15 @@ absl::Status Mutation::CheckQuota(const Destination& destination, const Usage& a
   return tables_.teams.CheckQuota(destination.path.team_id,
                                   added + destination.created_usage - destination.replaced_usage,
                                   destination.replaced_usage - restored);
+}
+
+absl::Status Mutation::CheckVersion(const ResolvedPath& path, std::string_view name,
+                                    uint64_t expected_version) const {
+  const Inode& inode = tables_.inodes[path.slot];
+  const uint64_t version = inode.IsDirectory() ? 0 : inode.GetFile().version;
+  if (version == expected_version) return absl::OkStatus();
+  return MakeFileChangedError(absl::StrFormat(
+      "%s has changed: expected_version=%d actual_version=%d", name, expected_version, version));
 }
 
 void Mutation::LinkInode(InodeSlot slot, const Destination& destination) {

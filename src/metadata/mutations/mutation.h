@@ -33,7 +33,8 @@ class Mutation {
   // `request` must not open or close a session.
   absl::Status Execute(const proto::MutationRequest& request);
   // Also enforces the restrictions of `key`. In key_restrictions.cc.
-  absl::Status ExecuteWithKey(const proto::MutationRequest& request, const proto::KeyOptions& key);
+  absl::Status ExecuteWithKey(const proto::MutationRequest& request, uint64_t key_id,
+                              const proto::KeyOptions& key);
 
  private:
   // A validated path for an inode. What is present there goes to the trash.
@@ -69,6 +70,9 @@ class Mutation {
   // `added` is new to the active usage of the team, of which `restored` comes from its trash.
   absl::Status CheckQuota(const Destination& destination, const Usage& added,
                           const Usage& restored = {}) const;
+  // Returns ErrorReason::kFileChanged unless the file at `path` has `expected_version`.
+  absl::Status CheckVersion(const ResolvedPath& path, std::string_view name,
+                            uint64_t expected_version) const;
   void LinkInode(InodeSlot slot, const Destination& destination);
   void PublishFile(InodeSlot slot, const Publication& publication);
   void SetResultFile(InodeSlot slot);
@@ -115,8 +119,8 @@ class Mutation {
   absl::Status CreateDirectory(const proto::CreateDirectory& request);
   absl::Status Rename(const proto::Rename& request);
   absl::Status Remove(const proto::Remove& request);
-  // Returns the highest directory below the top level that holds nothing but the way to `path`,
-  // where no directory on that way has attributes.
+  // Returns the highest directory of at least `min_pruned_depth_` that holds nothing but the way to
+  // `path`, where no directory on that way has attributes.
   std::optional<ResolvedPath> FindEmptiedAncestor(ResolvedPath path) const;
   // Precedes the rename or removal of `path`.
   void RecordRemoval(const ResolvedPath& path);
@@ -128,6 +132,11 @@ class Mutation {
   // attributes. Nothing may fail after it.
   absl::Status AdmitDirectoryUpdate(InodeSlot slot, const proto::UpdateFile& request);
   absl::Status Undelete(const proto::Undelete& request);
+  // These two implement a request with `recovery_time_unix_ms`.
+  absl::Status RecoverEntry(const proto::Undelete& request);
+  absl::Status RecoverDirectory(InodeSlot source, const std::string& path);
+  // `slot` is at or below a trash entry of `team_id`.
+  absl::Status RestoreInode(InodeSlot slot, TeamId team_id, const std::string& destination_path);
   absl::StatusOr<InodeSlot> FindTrashEntry(const proto::Undelete& request) const;
   absl::StatusOr<std::vector<TrashRange>> ResolveWritableTrash(std::string_view path) const;
   absl::Status PurgeTrash(const proto::PurgeTrash& request);
@@ -135,6 +144,11 @@ class Mutation {
 
   // key_restrictions.cc
   absl::Status CheckNoPurge(const proto::MutationRequest& request) const;
+  // Refuses a `request` that changes or discards the staging file of another key.
+  absl::Status CheckOwnStagingFiles(const proto::MutationRequest& request) const;
+  // These execute `request`, and leave in the trash what a recovery needs to undo it.
+  absl::Status ExecuteWithCopy(const proto::MutationRequest& request);
+  absl::Status RenameWithRecord(const proto::Rename& request);
   // Returns the file whose present state must be copied to the trash before `request`.
   absl::StatusOr<std::optional<InodeSlot>> FindEndangeredFile(
       const proto::MutationRequest& request) const;
@@ -150,6 +164,7 @@ class Mutation {
 
   // storage_class_mutations.cc
   absl::Status SetStorageClass(const proto::SetStorageClass& request);
+  void SetStorageRule(InodeSlot directory, StorageRule rule);
   // Keeps `copy`, the linked snapshot of a cold directory, from restoring the copies of its chunks.
   void CopyColdRule(InodeSlot source, InodeSlot copy);
 
@@ -174,6 +189,10 @@ class Mutation {
   TeamId caller_;
   bool is_server_;
   SessionId session_id_;
+  // Zero below feature level 5.
+  uint64_t key_id_ = 0;
+  // Remove.removes_empty_parents spares the top level, and what is above the path of the key.
+  size_t min_pruned_depth_ = 2;
   proto::MutationResponse& response_;
 };
 

@@ -90,6 +90,10 @@ absl::Status Mutation::Rename(const proto::Rename& request) {
                           request.destination(), request.expected_destination_id(), file_id));
     }
   }
+  if (request.has_expected_destination_version()) {
+    RETURN_IF_ERROR(
+        CheckVersion(path, request.destination(), request.expected_destination_version()));
+  }
   if (IsBelow(path, source)) {
     return absl::InvalidArgumentError(absl::StrFormat("cannot move %s to %s, which is inside it",
                                                       request.source(), request.destination()));
@@ -132,6 +136,9 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
   if (request.has_unchanged_since_version()) {
     RETURN_IF_ERROR(CheckDirectoryUnchanged(path, request.unchanged_since_version()));
   }
+  if (request.has_expected_version()) {
+    RETURN_IF_ERROR(CheckVersion(path, request.path(), request.expected_version()));
+  }
   if (!request.recursive()) RETURN_IF_ERROR(CheckEmpty(path));
   const bool ends_read_only_tree =
       caller_ == kAdministratorTeamId && IsReadOnlyTree(path.slot, path.team_id);
@@ -152,7 +159,8 @@ absl::Status Mutation::Remove(const proto::Remove& request) {
 
 std::optional<ResolvedPath> Mutation::FindEmptiedAncestor(ResolvedPath path) const {
   const InodeSlot removed_slot = path.slot;
-  for (; path.components.size() > 2; path.components.pop_back(), --path.present_count) {
+  for (; path.components.size() > min_pruned_depth_;
+       path.components.pop_back(), --path.present_count) {
     const InodeSlot parent_slot = tables_.inodes[path.slot].parent;
     const Inode& parent = tables_.inodes[parent_slot];
     if (parent.extras.HasAttributes() || IsLocked(parent_slot) ||
@@ -205,18 +213,57 @@ void Mutation::RecordAttributeChange(const ResolvedPath& path) {
 }
 
 absl::Status Mutation::Undelete(const proto::Undelete& request) {
+  if (request.recovery_time_unix_ms() != 0) return RecoverEntry(request);
   ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
   // A copy, because the resolved path points into it.
   const Detachment entry = *tables_.inodes[slot].GetDetachment();
-  ASSIGN_OR_RETURN(
-      ResolvedPath path,
-      ResolveWritablePath(request.destination().empty() ? entry.path : request.destination()));
+  return RestoreInode(slot, entry.team_id,
+                      request.destination().empty() ? entry.path : request.destination());
+}
+
+absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
+  proto::FileReference reference;
+  reference.set_file_id(request.trash_id());
+  reference.set_allows_deleted(true);
+  ASSIGN_OR_RETURN(const ResolvedFile source,
+                   ResolveInode(tables_, caller_, reference, proto::ACCESS_LEVEL_WRITE));
+  if (tables_.inodes[source.slot].IsDirectory()) {
+    return RecoverDirectory(source.slot, request.destination());
+  }
+  if (source.state != InodeState::kTrashed) {
+    return absl::NotFoundError(
+        absl::StrFormat("file id %d is not in the trash", request.trash_id()));
+  }
+  RETURN_IF_ERROR(RestoreInode(source.slot, source.team_id, request.destination()));
+  tables_.inodes.GetMutable(source.slot)
+      .SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::RecoverDirectory(InodeSlot source, const std::string& path) {
+  const InodeExtras extras = tables_.inodes[source].extras;
+  proto::FileInfo directory;
+  RACKFS_CHECK(directory.ParseFromString(extras.GetAttributes()));
+  proto::CreateDirectory creation;
+  creation.set_path(path);
+  creation.set_create_parents(true);
+  *creation.mutable_attributes() = directory.attributes();
+  RETURN_IF_ERROR(CreateDirectory(creation));
+  if (const StorageRule rule = extras.GetFields().storage_rule; rule.is_set) {
+    SetStorageRule(static_cast<InodeSlot>(response_.file().file_id()), rule);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Mutation::RestoreInode(InodeSlot slot, TeamId team_id,
+                                    const std::string& destination_path) {
+  ASSIGN_OR_RETURN(ResolvedPath path, ResolveWritablePath(destination_path));
   ASSIGN_OR_RETURN(const Destination destination,
                    PlanDestination(std::move(path), slot, /*overwrite=*/false,
                                    /*create_parents=*/true));
   const Usage usage = tables_.inodes[slot].GetUsage();
   RETURN_IF_ERROR(
-      CheckQuota(destination, usage, destination.path.team_id == entry.team_id ? usage : Usage()));
+      CheckQuota(destination, usage, destination.path.team_id == team_id ? usage : Usage()));
   LinkInode(slot, destination);
   return absl::OkStatus();
 }

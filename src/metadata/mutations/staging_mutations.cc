@@ -43,7 +43,9 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
       return absl::OkStatus();
     }
     const InodeSlot slot = has_level_2 ? tree_.ReissueStagingFile(entry->second) : entry->second;
-    tree_.TouchStagingFile(slot);
+    Detachment staging = *tables_.inodes[slot].GetDetachment();
+    staging.creator_key_id = key_id_;
+    tree_.StageFile(slot, request.key(), std::move(staging));
     SetResultFile(slot);
     return absl::OkStatus();
   }
@@ -67,7 +69,8 @@ absl::Status Mutation::CreateStagingFile(const proto::CreateStagingFile& request
                    .path = has_level_2 ? publication.destination.path.GetCanonicalPath() : "",
                    .creator_team_id = caller_,
                    .session_id = request.key().empty() ? session_id_ : 0,
-                   .staging_role = role});
+                   .staging_role = role,
+                   .creator_key_id = key_id_});
   SetResultFile(slot);
   return absl::OkStatus();
 }
@@ -86,7 +89,8 @@ absl::Status Mutation::StageConcatenation(const proto::Concatenate& request,
                                           const ConcatenationPlan& plan) {
   Detachment staging{.creator_team_id = caller_,
                      .session_id = session_id_,
-                     .staging_role = StagingRole::kDuplicatePart};
+                     .staging_role = StagingRole::kDuplicatePart,
+                     .creator_key_id = key_id_};
   if (request.has_target()) {
     ASSIGN_OR_RETURN(const ResolvedPath path, ResolvePath(tables_, caller_, request.target().path(),
                                                           proto::ACCESS_LEVEL_WRITE));

@@ -14,11 +14,15 @@ absl::Status Mutation::SetStorageClass(const proto::SetStorageClass& request) {
                    ResolvePresentPath(tables_, caller_, request.path(), proto::ACCESS_LEVEL_WRITE));
   if (!tables_.inodes[path.slot].IsDirectory()) return MakeNotDirectoryError(request.path());
   RETURN_IF_ERROR(CheckNotReadOnly(path.slot, path.team_id));
-  // The change time stays, because no listing or cached attribute includes the rule.
-  tables_.copier.PreserveInode(path.slot);
-  tables_.inodes.GetMutable(path.slot).SetField(&RareInodeFields::storage_rule, rule);
-  tables_.storage_rule_version = tables_.IssueSequence();
+  SetStorageRule(path.slot, rule);
   return absl::OkStatus();
+}
+
+// The change time stays, because no listing or cached attribute includes the rule.
+void Mutation::SetStorageRule(InodeSlot directory, StorageRule rule) {
+  tables_.copier.PreserveInode(directory);
+  tables_.inodes.GetMutable(directory).SetField(&RareInodeFields::storage_rule, rule);
+  tables_.storage_rule_version = tables_.IssueSequence();
 }
 
 void Mutation::CopyColdRule(InodeSlot source, InodeSlot copy) {

@@ -61,13 +61,18 @@ void FileTree::StageFile(InodeSlot slot, std::string key, Detachment detachment)
   AttachInode(slot, InodeState::kStaged);
 }
 
-void FileTree::TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id) {
-  if (!team_id) team_id = tables_.inodes.LocateInode(slot).team_id;
+void FileTree::TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id,
+                          std::string renamed_path) {
+  Detachment detachment = {.team_id = team_id ? *team_id : tables_.inodes.LocateInode(slot).team_id,
+                           .time_unix_ms = tables_.cluster.GetLatestTimeUnixMs(),
+                           .path = std::move(path),
+                           .renamed_path = std::move(renamed_path)};
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
+    detachment.previous_change_time_unix_ns = tables_.inodes[slot].change_time_unix_ns;
+  }
   DetachInode(slot);
-  Inode& inode = RecordChange(slot);
-  inode.SetField(&RareInodeFields::detachment,
-                 std::make_shared<Detachment>(*team_id, tables_.cluster.GetLatestTimeUnixMs(),
-                                              std::move(path)));
+  Inode& inode = AdvanceChangeTime(slot);
+  inode.SetField(&RareInodeFields::detachment, std::make_shared<Detachment>(std::move(detachment)));
   inode.link_sequence = tables_.IssueSequence();
   AttachInode(slot, InodeState::kTrashed);
 }
@@ -86,6 +91,12 @@ Inode& FileTree::ModifyInode(InodeSlot slot) {
 }
 
 Inode& FileTree::RecordChange(InodeSlot slot) {
+  Inode& inode = AdvanceChangeTime(slot);
+  inode.is_changed_by_no_purge_key = has_no_purge_key_ && !inode.IsDirectory();
+  return inode;
+}
+
+Inode& FileTree::AdvanceChangeTime(InodeSlot slot) {
   Inode& inode = tables_.inodes.GetMutable(slot);
   if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return inode;
   // An incremental backup misses a change whose time is too early, so this is an upper bound.

@@ -23,6 +23,9 @@ class FileTree {
   int64_t GetTimeUnixMs() const { return time_unix_ms_; }
   int64_t GetTimeUnixNs() const { return time_unix_ms_ * 1'000'000; }
 
+  // Attributes the following changes of files to a key with KeyOptions::forbids_purge.
+  void SetNoPurgeKey() { has_no_purge_key_ = true; }
+
   // Return a detached inode, which the caller must link or stage.
   InodeSlot CreateFile(ExtentList extents = {});
   InodeSlot CreateDirectory(TeamId team_id = kAdministratorTeamId);
@@ -34,7 +37,8 @@ class FileTree {
                             std::span<const std::string_view> names);
   void StageFile(InodeSlot slot, std::string key, Detachment detachment);
   // `team_id` defaults to the present owner.
-  void TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id = std::nullopt);
+  void TrashInode(InodeSlot slot, std::string path, std::optional<TeamId> team_id = std::nullopt,
+                  std::string renamed_path = "");
   void ReleaseInode(InodeSlot slot);
 
   // Returns the inode for a change that does not affect its usage.
@@ -67,8 +71,9 @@ class FileTree {
  private:
   // LinkInode() without the update of the ancestors.
   void AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name);
-  // Advances the change time.
+  // Also records the kind of the key for a file.
   Inode& RecordChange(InodeSlot slot);
+  Inode& AdvanceChangeTime(InodeSlot slot);
   void DetachInode(InodeSlot slot);
   void AttachInode(InodeSlot slot, InodeState state);
 
@@ -85,6 +90,7 @@ class FileTree {
 
   Tables& tables_;
   int64_t time_unix_ms_;
+  bool has_no_purge_key_ = false;
 };
 
 }  // namespace rackfs::metadata

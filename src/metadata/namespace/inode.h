@@ -131,7 +131,8 @@ struct Inode {
     size_t byte_count = name.GetAllocatedBytes() + extras.GetAttributeMemoryBytes();
     // The indexes of the trash and of staging hold another copy of the path or key.
     if (const Detachment* detachment = GetDetachment()) {
-      byte_count += kDetachmentBytes + GetName().size() + 2 * detachment->path.size();
+      byte_count += kDetachmentBytes + GetName().size() + 2 * detachment->path.size() +
+                    detachment->renamed_path.size();
     }
     if (IsDirectory()) return kDirectoryInodeBytes + static_cast<int64_t>(byte_count);
     const SegmentList& segments = GetFile().extents.segments;
@@ -144,9 +145,11 @@ struct Inode {
     return IsDirectory() ? 1 : 1 + std::ssize(GetFile().extents.segments.GetReferences()) / 8;
   }
 
-  // The next two fill the padding of the variant.
+  // The next three fill the padding of the variant.
   [[no_unique_address]] std::variant<FileContent, DirectoryPointer> content;
-  InodeState state = InodeState::kFree;
+  InodeState state : 7 = InodeState::kFree;
+  // See proto::FileInfo.
+  bool is_changed_by_no_purge_key : 1 = false;
   InodeName name;
   InodeSlot parent = kRootSlot;
   uint32_t generation = 0;

@@ -32,6 +32,11 @@ struct Detachment {
   // The owner of a staging file without a key.
   SessionId session_id = 0;
   StagingRole staging_role = StagingRole::kFile;
+  // The rest are set from feature level 5 on. The access key that has created a staging file.
+  uint64_t creator_key_id = 0;
+  // See proto::TrashEntry.
+  int64_t previous_change_time_unix_ns = 0;
+  std::string renamed_path;
 };
 
 // The compact form of proto::StorageRule, which fits into the padding of RareInodeFields.
@@ -52,12 +57,14 @@ struct RareInodeFields {
   int64_t retain_until_unix_ms = 0;
   // The version of a file after its last change other than an append, or zero.
   uint64_t rewrite_version = 0;
+  // See proto::Undelete.
+  int64_t recovery_time_unix_ms = 0;
   // The team that is charged for the memory of a released inode. Not stored.
   TeamId releasing_team_id = kAdministratorTeamId;
   // Only for a directory.
   StorageRule storage_rule;
 };
-static_assert(sizeof(RareInodeFields) == 40);
+static_assert(sizeof(RareInodeFields) == 48);
 
 // The attributes and the rare fields of an inode in one immutable allocation, which its copies
 // share. An inode with neither has no allocation.

@@ -131,6 +131,8 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_extent_count(file.extents.extent_count);
   info.set_version(file.version);
   info.set_rewrite_version(inode.GetRewriteVersion());
+  info.set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
+  info.set_recovery_time_unix_ms(inode.extras.GetFields().recovery_time_unix_ms);
   info.set_retain_until_unix_ms(inode.GetRetainUntilUnixMs());
 }
 

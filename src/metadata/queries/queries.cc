@@ -24,8 +24,9 @@ std::string GetFirstKey(const std::string& prefix, const std::string& start_afte
 }
 
 size_t EstimateEntryBytes(const Inode& inode) {
+  const Detachment* detachment = inode.GetDetachment();
   return inode.GetName().size() + inode.extras.GetAttributes().size() +
-         (inode.GetDetachment() ? inode.GetDetachment()->path.size() : 0);
+         (detachment != nullptr ? detachment->path.size() + detachment->renamed_path.size() : 0);
 }
 
 class Query {
@@ -166,6 +167,7 @@ class Query {
     for (const TrashRange& range : ranges) {
       if (!response_.has_more()) AddTrashEntries(range, cursor);
     }
+    response_.set_feature_level(tables_.cluster.GetFeatureLevel());
     return absl::OkStatus();
   }
 
@@ -287,6 +289,9 @@ class Query {
       output.set_trash_id(tables_.inodes.GetFileId(slot));
       output.set_path(inode.GetDetachment()->path);
       output.set_deletion_time_unix_ms(inode.GetDetachment()->time_unix_ms);
+      output.set_sequence(key.sequence);
+      output.set_previous_change_time_unix_ns(inode.GetDetachment()->previous_change_time_unix_ns);
+      output.set_renamed_path(inode.GetDetachment()->renamed_path);
       FillFileInfo(tables_, caller_, slot, *output.mutable_file());
     }
   }

@@ -126,7 +126,9 @@ class ChangeBuilder {
     if (undeletion.trash_id() == 0) {
       owner_id = AddTrash(undeletion.path());
     } else if (const auto slot = tables_.inodes.FindInode(undeletion.trash_id())) {
-      const Inode& entry = tables_.inodes[*slot];
+      const Inode* top = &tables_.inodes[*slot];
+      while (top->parent != kRootSlot) top = &tables_.inodes[top->parent];
+      const Inode& entry = *top;
       if (entry.state != InodeState::kTrashed ||
           !tables_.teams.HasAccess(caller_, entry.GetDetachment()->team_id,
                                    proto::ACCESS_LEVEL_WRITE)) {

@@ -46,7 +46,8 @@ class InodeDecoder {
       return MakeSnapshotError("the attributes of an inode are malformed");
     }
     RareInodeFields fields = {.retain_until_unix_ms = stored.retain_until_unix_ms(),
-                              .rewrite_version = stored.file().rewrite_version()};
+                              .rewrite_version = stored.file().rewrite_version(),
+                              .recovery_time_unix_ms = stored.file().recovery_time_unix_ms()};
     if (stored.has_detachment()) {
       ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
     }
@@ -56,6 +57,7 @@ class InodeDecoder {
       fields.storage_rule = *rule;
     }
     inode = {.state = static_cast<InodeState>(stored.state()),
+             .is_changed_by_no_purge_key = stored.file().is_changed_by_no_purge_key(),
              .name = InodeName(stored.name()),
              .parent = stored.parent(),
              .generation = stored.generation(),
@@ -86,7 +88,8 @@ class InodeDecoder {
     }
     return std::make_shared<Detachment>(
         stored.team_id(), stored.time_unix_ms(), stored.trash_path(), stored.creator_team_id(),
-        stored.session_id(), static_cast<StagingRole>(stored.staging_role()));
+        stored.session_id(), static_cast<StagingRole>(stored.staging_role()),
+        stored.creator_key_id(), stored.previous_change_time_unix_ns(), stored.renamed_path());
   }
 
   absl::StatusOr<DirectoryContent> DecodeDirectory(

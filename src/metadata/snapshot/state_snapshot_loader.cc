@@ -236,6 +236,9 @@ class Loader : public SnapshotLoader {
       }
       tables_->sessions.AddResult(session, result.sequence(), result.response());
     }
+    for (const proto::StoredSession::ChangedFile& file : stored.changed_files()) {
+      tables_->sessions.RecordChangedFile(session, file.file_id(), file.change_time_unix_ns());
+    }
     for (const proto::StoredSession::Lock& lock : stored.locks()) {
       if (lock.lock().mode() == proto::FileLock::MODE_UNLOCKED) {
         tables_->locks.RecordRevocation(stored.session_id(), lock.file_id());

@@ -47,6 +47,11 @@ void EncodeSession(SessionId session_id, const Session& session, proto::StoredSe
     result.set_sequence(sequence);
     result.set_response(response);
   }
+  for (const auto& [file_id, change_time_unix_ns] : session.changed_files) {
+    proto::StoredSession::ChangedFile& file = *stored.add_changed_files();
+    file.set_file_id(file_id);
+    file.set_change_time_unix_ns(change_time_unix_ns);
+  }
   for (const auto& [file_id, locks] : session.locks) {
     for (const proto::FileLock& lock : locks) {
       proto::StoredSession::Lock& stored_lock = *stored.add_locks();
@@ -98,6 +103,10 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
     detachment.set_creator_team_id(inode.GetDetachment()->creator_team_id);
     detachment.set_session_id(inode.GetDetachment()->session_id);
     detachment.set_staging_role(static_cast<uint32_t>(inode.GetDetachment()->staging_role));
+    detachment.set_creator_key_id(inode.GetDetachment()->creator_key_id);
+    detachment.set_previous_change_time_unix_ns(
+        inode.GetDetachment()->previous_change_time_unix_ns);
+    detachment.set_renamed_path(inode.GetDetachment()->renamed_path);
   }
   if (inode.IsDirectory()) {
     EncodeDirectory(inode.GetDirectory(), *stored.mutable_directory());
@@ -107,6 +116,9 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
   } else {
     EncodeFile(inode.GetFile(), *stored.mutable_file());
     stored.mutable_file()->set_rewrite_version(inode.GetRewriteVersion());
+    stored.mutable_file()->set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
+    stored.mutable_file()->set_recovery_time_unix_ms(
+        inode.extras.GetFields().recovery_time_unix_ms);
   }
 }
 

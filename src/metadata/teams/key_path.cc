@@ -195,7 +195,9 @@ absl::Status CheckKeyPath(const Tables& tables, TeamId caller, const std::string
     case Request::kListStagingFiles:
     case Request::kListUploads:
     case Request::kListTeams:
+      break;
     case Request::kGetCapacity:
+      checker.CheckReference(request.get_capacity().file(), /*allows_ancestor=*/true);
       break;
     case Request::kGetFileInfo:
       checker.CheckReference(request.get_file_info().file(), /*allows_ancestor=*/true);

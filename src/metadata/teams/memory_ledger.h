@@ -15,6 +15,7 @@ inline constexpr int64_t kSegmentBytes = 32;
 inline constexpr int64_t kChunkBytes = 56;
 inline constexpr int64_t kSessionBytes = 256;
 inline constexpr int64_t kSessionResultBytes = 64;
+inline constexpr int64_t kChangedFileBytes = 32;
 inline constexpr int64_t kLockBytes = 128;
 inline constexpr int64_t kRemovedTeamBytes = 320;
 

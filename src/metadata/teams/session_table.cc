@@ -21,6 +21,21 @@ void SessionTable::AdvanceFirstPending(Session& session, uint64_t sequence) {
   }
 }
 
+void SessionTable::RecordChangedFile(Session& session, FileId file_id,
+                                     int64_t change_time_unix_ns) {
+  auto& files = session.changed_files;
+  const int64_t previous_count = std::ssize(files);
+  if (files.size() >= kMaxChangedFileCount && !files.contains(file_id)) {
+    std::vector<int64_t> times;
+    for (const auto& file : files) times.push_back(file.second);
+    const auto median = times.begin() + std::ssize(times) / 2;
+    std::ranges::nth_element(times, median);
+    absl::erase_if(files, [&](const auto& file) { return file.second <= *median; });
+  }
+  files[file_id] = change_time_unix_ns;
+  memory_.AddBytes(session.team_id, (std::ssize(files) - previous_count) * kChangedFileBytes);
+}
+
 const Session* SessionTable::FindSession(SessionId session_id) const {
   const auto& shard = shards_.GetPage(session_id % kShardCount);
   const auto entry = shard.find(session_id);
@@ -57,6 +72,7 @@ void SessionTable::RemoveSession(SessionId session_id) {
   const Session& session = GetMutable(session_id);
   --session_counts_[session.team_id];
   memory_.AddBytes(session.team_id, -kSessionBytes -
+                                        kChangedFileBytes * std::ssize(session.changed_files) -
                                         kSessionResultBytes * std::ssize(session.results) -
                                         static_cast<int64_t>(session.result_bytes));
   shards_.GetMutablePage(session_id % kShardCount).erase(session_id);

@@ -27,6 +27,9 @@ struct Session {
   size_t result_bytes = 0;
   // Only LockTable changes them.
   absl::btree_map<FileId, std::vector<proto::FileLock>> locks;
+  // For a key with KeyOptions::forbids_purge, from feature level 5 on: the files that the session
+  // has changed last, with the resulting change times.
+  absl::btree_map<FileId, int64_t> changed_files;
 };
 
 class SessionTable {
@@ -55,6 +58,9 @@ class SessionTable {
   // Discards the results below `sequence`, unless `first_pending_sequence` is already higher.
   void AdvanceFirstPending(Session& session, uint64_t sequence);
 
+  // Forgets the older half of `changed_files` when that is full.
+  void RecordChangedFile(Session& session, FileId file_id, int64_t change_time_unix_ns);
+
   void ChargeLocks(const Session& session, int64_t lock_count) {
     memory_.AddBytes(session.team_id, lock_count * kLockBytes);
   }
@@ -64,6 +70,8 @@ class SessionTable {
 
  private:
   static constexpr size_t kShardCount = 251;
+  // Decides the results of logged commands.
+  static constexpr size_t kMaxChangedFileCount = 1024;
 
   Shards shards_{kShardCount};
   absl::btree_map<TeamId, size_t> session_counts_;

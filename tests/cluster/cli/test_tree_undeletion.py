@@ -162,3 +162,14 @@ def test_later_empty_directory_does_not_hide_the_files(shared_cluster, directory
     shared_cluster.run_command("undelete", "-r", tree)
 
     assert shared_cluster.read_file(f"{tree}/file") == b"content"
+
+
+def test_files_below_a_later_file_are_conflicts(shared_cluster, directory, s3, bucket):
+    for key in "tree/report/1", "tree/report":
+        s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
+        s3.delete_object(Bucket=bucket, Key=key)
+
+    error = shared_cluster.get_error("undelete", "-r", f"{directory}/tree")
+
+    assert f"path={directory}/tree/report/1\n" in error
+    assert shared_cluster.read_file(f"{directory}/tree/report") == b"tree/report"

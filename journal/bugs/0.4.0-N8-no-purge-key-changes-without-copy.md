@@ -1,0 +1,14 @@
+# A `--no-purge` key changed uploads and recent files of others without a copy (N8, keys-8)
+
+**Found by** a model that compared the manual with its promises. A model that tested restricted keys also saw a parallel download to a mount leave a copy for each range, until the quota failed it.
+
+**Cause.** A staging file had no owner but its team. The exemption for a file that is being written did not ask who wrote it, and took a write into a hole for a replacement.
+
+**Fix.** From feature level 5 on, a staging file records its key, and a `--no-purge` key can change only its own. The session of such a key remembers the change times that its last 1,024
+changes of files produced, and the exemption needs a match. A write into a hole replaces nothing.
+
+**Options.** The writer's session in each inode would cost every file of a backup an allocation for ever.
+
+**Test.** `key_restrictions_test.cc`: `LeavesTheUploadsOfOtherKeys`, `CopiesAFileThatAnotherClientHasJustWritten` and `FillsTheHolesOfANewFileWithoutCopies`.
+
+**Cost.** Up to 32 KiB for each such session, charged to its team. A new `--no-purge` key cannot resume the upload of its predecessor until an unrestricted key aborts it.

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/client_core.h"
+
+namespace rackfs {
+
+// A file or directory that a tree has now, or that the trash has of it.
+struct EntryVersion {
+  static constexpr uint64_t kLiveSequence = std::numeric_limits<uint64_t>::max();
+
+  bool IsLive() const { return deletion_sequence == kLiveSequence; }
+  bool IsRenamed() const { return !renamed_path.empty(); }
+  const std::string& GetLastPath() const { return IsRenamed() ? renamed_path : path; }
+
+  // For an original, the path at the recovery time. Otherwise the last one.
+  std::string path;
+  // The last path of an original, if a key has renamed a directory above it.
+  std::string renamed_path;
+  uint64_t file_id = 0;
+  uint64_t version = 0;
+  int64_t modification_time_unix_ns = 0;
+  // The trash entry that contains it, or that its removal would create.
+  uint64_t trash_id = 0;
+  uint64_t deletion_sequence = kLiveSequence;
+  // When a rename or the deletion took it from `path`.
+  uint64_t departure_sequence = kLiveSequence;
+  bool is_directory = false;
+  // It has not changed since the recovery time. For a directory, such an entry below it suffices.
+  bool is_original = false;
+  // It was in a renamed directory, whether or not it is an original.
+  bool has_renamed_ancestor = false;
+  // A recovery to the same time has restored it.
+  bool is_recovered = false;
+  bool is_changed_by_no_purge_key = false;
+};
+
+struct TreeHistory {
+  // Omits the live entries whose paths no trash entry concerns.
+  std::vector<EntryVersion> versions;
+  std::set<std::string> live_directory_paths;
+  // The FileInfo::version of each omitted file.
+  std::vector<uint64_t> omitted_versions;
+  bool has_recovered_files = false;
+};
+
+// Lists the trash `entries` of the canonical path `root` with all that they contain, and the live
+// tree at `live_root` as if it were at `root`. `core` and `entries` must outlive the task.
+Task<absl::StatusOr<TreeHistory>> ReadTreeHistory(ClientCore& core, std::string root,
+                                                  std::string live_root,
+                                                  const std::vector<proto::TrashEntry>& entries,
+                                                  int64_t recovery_time_unix_ms);
+
+// The time that selects all entries. Zero would be an unset proto::Undelete.recovery_time_unix_ms.
+inline constexpr int64_t kEarliestRecoveryTimeUnixMs = 1;
+
+// Returns the parent of a canonical path, or an empty string for a top-level one.
+inline std::string GetParentPath(const std::string& path) {
+  return path.substr(0, path.rfind('/'));
+}
+
+// True if one of the canonical `paths` is below `directory`.
+inline bool HasPathBelow(const std::set<std::string>& paths, const std::string& directory) {
+  const auto next = paths.lower_bound(directory + "/");
+  return next != paths.end() && next->starts_with(directory + "/");
+}
+
+}  // namespace rackfs

@@ -1,0 +1,266 @@
+#include "client/tree_recovery.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+#include "client/trash_selection.h"
+#include "client/tree_history.h"
+#include "common/path.h"
+#include "common/status.h"
+#include "runtime/synchronization.h"
+
+namespace rackfs {
+namespace {
+
+// Of the versions that cannot coexist, the first in this order is selected.
+enum class Priority : uint8_t {
+  // A recovery into another directory replaces nothing there.
+  kAtOtherDestination,
+  kRecovered,
+  // The oldest.
+  kOriginal,
+  // The newest, which is what the owner has stored since.
+  kUnrestrictedKey,
+  // The oldest, because each later one may be an attack on it.
+  kNoPurgeKey,
+};
+
+// True for the errors that concern only one path.
+bool IsConflict(const absl::Status& status) {
+  const ErrorReason reason = GetReason(status);
+  return IsBlockedByEntry(status) || reason == ErrorReason::kRetentionLocked ||
+         reason == ErrorReason::kFileChanged || reason == ErrorReason::kDirectoryNotEmpty;
+}
+
+class TreeRecovery {
+ public:
+  // `root` and `destination` are canonical.
+  TreeRecovery(ClientCore& core, std::string root, std::string destination,
+               int64_t recovery_time_unix_ms, TreeHistory history)
+      : core_(core),
+        root_(std::move(root)),
+        destination_(std::move(destination)),
+        recovery_time_unix_ms_(recovery_time_unix_ms),
+        history_(std::move(history)) {}
+
+  // `entries` must outlive the task.
+  Task<absl::StatusOr<UndeleteTreeResult>> Recover(const std::vector<proto::TrashEntry>& entries) {
+    std::ranges::sort(history_.versions, {},
+                      [this](const EntryVersion& version) { return GetSortKey(version); });
+    SelectFiles();
+    SelectDirectories();
+    for (const proto::TrashEntry& entry : entries) {
+      // The files of such a directory were not listed.
+      if (!entry.renamed_path().empty() &&
+          (destination_ != root_ ||
+           !entry.renamed_path().starts_with(root_ == "/" ? "/" : root_ + "/"))) {
+        result_.conflicts.push_back({entry.trash_id(), entry.path()});
+      }
+    }
+
+    // The removals come first, and the originals next, because the quota may not suffice for all.
+    co_await RunSteps(removed_files_, &TreeRecovery::RemoveEntry);
+    if (destination_ == root_) co_await RemoveObsoleteDirectories();
+    const std::vector<const EntryVersion*> directories = ListRestoredDirectories();
+    co_await RunSteps(directories, &TreeRecovery::RestoreEntry);
+    co_await RunSteps(restored_files_, &TreeRecovery::RestoreEntry);
+    co_await RunSteps(directories, &TreeRecovery::RestoreTime);
+    std::erase_if(result_.superseded_files,
+                  [this](const auto& file) { return unremoved_ids_.contains(file.trash_id); });
+    co_return FinishUndeletion(std::move(result_), failure_);
+  }
+
+ private:
+  using Step = Task<> (TreeRecovery::*)(const EntryVersion*);
+
+  Priority GetPriority(const EntryVersion& version) const {
+    if (version.IsLive() && destination_ != root_) return Priority::kAtOtherDestination;
+    if (version.is_recovered) return Priority::kRecovered;
+    if (version.is_original || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs) {
+      return Priority::kOriginal;
+    }
+    return version.is_changed_by_no_purge_key || version.is_directory ? Priority::kNoPurgeKey
+                                                                      : Priority::kUnrestrictedKey;
+  }
+
+  std::tuple<Priority, uint64_t, uint64_t, uint64_t> GetSortKey(const EntryVersion& version) const {
+    const Priority priority = GetPriority(version);
+    const bool prefers_newest =
+        priority == Priority::kRecovered || priority == Priority::kUnrestrictedKey;
+    return {priority, prefers_newest ? ~version.departure_sequence : version.departure_sequence,
+            version.deletion_sequence, version.file_id};
+  }
+
+  bool IsAtOrBelowFile(std::string path) const {
+    while (!path.empty() && !file_paths_.contains(path)) path = GetParentPath(path);
+    return !path.empty();
+  }
+
+  void SelectFiles() {
+    std::vector<uint64_t> selected_versions = std::move(history_.omitted_versions);
+    std::vector<const EntryVersion*> unselected_files;
+    for (const EntryVersion& file : history_.versions) {
+      if (file.is_directory) continue;
+      const bool is_selected = !IsAtOrBelowFile(file.path) && !HasPathBelow(file_paths_, file.path);
+      if (file.IsLive() && (!is_selected || file.IsRenamed())) removed_files_.push_back(&file);
+      if (!is_selected) {
+        unselected_files.push_back(&file);
+        continue;
+      }
+      file_paths_.insert(file.path);
+      selected_versions.push_back(file.version);
+      if (!file.IsLive() || file.IsRenamed()) restored_files_.push_back(&file);
+    }
+    std::ranges::sort(selected_versions);
+    for (const EntryVersion* file : unselected_files) {
+      // A later snapshot has the change times and versions of the originals.
+      const bool is_missing = file->is_original &&
+                              recovery_time_unix_ms_ != kEarliestRecoveryTimeUnixMs &&
+                              !std::ranges::binary_search(selected_versions, file->version);
+      (is_missing ? result_.conflicts : result_.superseded_files)
+          .push_back({file->trash_id, file->GetLastPath()});
+    }
+  }
+
+  void SelectDirectories() {
+    for (const EntryVersion& directory : history_.versions) {
+      if (!directory.is_directory || IsAtOrBelowFile(directory.path)) continue;
+      if (directory.is_original || !directory.has_renamed_ancestor ||
+          HasPathBelow(file_paths_, directory.path)) {
+        directories_.emplace(directory.path, &directory);
+      }
+    }
+  }
+
+  // Removes the emptied directories that a key has renamed, or that have the path of a file.
+  Task<> RemoveObsoleteDirectories() {
+    std::map<std::string, const EntryVersion*> directories;
+    for (const EntryVersion& directory : history_.versions) {
+      if (directory.is_directory && directory.IsLive() &&
+          (directory.IsRenamed() || IsAtOrBelowFile(directory.path))) {
+        directories[directory.GetLastPath()] = &directory;
+      }
+    }
+    for (const auto& [path, directory] : std::views::reverse(directories)) {
+      if (failure_.ok()) co_await RemoveEntry(directory);
+    }
+  }
+
+  // An existing directory gets the properties only of an original.
+  std::vector<const EntryVersion*> ListRestoredDirectories() const {
+    std::vector<const EntryVersion*> directories;
+    for (const auto& [path, directory] : directories_) {
+      const bool is_in_place = directory->IsLive() && !directory->IsRenamed();
+      if (!history_.live_directory_paths.contains(path) ||
+          (directory->is_original && !is_in_place)) {
+        directories.push_back(directory);
+      }
+    }
+    return directories;
+  }
+
+  Task<> RunSteps(std::vector<const EntryVersion*> versions, Step step) {
+    TaskGroup tasks(core_.GetRuntime());
+    for (const EntryVersion* version : versions) {
+      co_await tasks.WaitForCapacity(kMaxConcurrentUndeletions);
+      if (failure_.ok()) tasks.Spawn((this->*step)(version));
+    }
+    co_await tasks.Join();
+  }
+
+  // A conflict shows when the selected version is restored.
+  Task<> RemoveEntry(const EntryVersion* entry) {
+    RemoveOptions options = {.expected_file_id = entry->file_id};
+    if (!entry->is_directory) options.expected_version = entry->version;
+    const absl::Status status = co_await core_.Remove(entry->GetLastPath(), options);
+    if (status.ok()) {
+      if (entry->is_directory) history_.live_directory_paths.erase(entry->GetLastPath());
+    } else if (IsConflict(status) || absl::IsNotFound(status)) {
+      unremoved_ids_.insert(entry->file_id);
+    } else {
+      RecordFailure(status, *entry);
+    }
+  }
+
+  Task<> RestoreEntry(const EntryVersion* entry) {
+    absl::Status status = absl::AlreadyExistsError("the file is still in its renamed directory");
+    if (entry->is_directory || !unremoved_ids_.contains(entry->file_id)) {
+      proto::MutationRequest request;
+      request.mutable_undelete()->set_trash_id(entry->file_id);
+      request.mutable_undelete()->set_destination(GetDestination(*entry));
+      request.mutable_undelete()->set_recovery_time_unix_ms(recovery_time_unix_ms_);
+      status = (co_await core_.ApplyMutation(std::move(request))).status();
+    }
+    if (status.ok()) {
+      if (!entry->is_directory || !history_.live_directory_paths.contains(entry->path)) {
+        ++result_.restored_count;
+      }
+    } else if (!IsConflict(status)) {
+      RecordFailure(status, *entry);
+    } else if (!entry->is_directory) {
+      result_.conflicts.push_back({entry->trash_id, entry->GetLastPath()});
+    }
+  }
+
+  Task<> RestoreTime(const EntryVersion* directory) {
+    const std::string path = GetDestination(*directory);
+    absl::StatusOr<FileInfo> current = co_await core_.GetFileInfo(path);
+    if (current.ok() && current->is_directory) {
+      const FileUpdate update = {.modification_time_unix_ns = directory->modification_time_unix_ns};
+      current = co_await core_.UpdateFile(FileReference::FromId(current->file_id), update);
+    }
+    if (!current.ok() && !IsConflict(current.status())) RecordFailure(current.status(), *directory);
+  }
+
+  std::string GetDestination(const EntryVersion& entry) const {
+    return destination_ == root_ ? entry.path
+                                 : destination_ + "/" + entry.path.substr(root_.size());
+  }
+
+  void RecordFailure(const absl::Status& status, const EntryVersion& entry) {
+    if (failure_.ok() || GetReason(status) == ErrorReason::kOutcomeUnknown) {
+      failure_ = AddContext(status, "cannot restore " + entry.path);
+    }
+  }
+
+  ClientCore& core_;
+  const std::string root_;
+  const std::string destination_;
+  const int64_t recovery_time_unix_ms_;
+  TreeHistory history_;
+  // The paths of the selected files, and the selected directories.
+  std::set<std::string> file_paths_;
+  std::map<std::string, const EntryVersion*> directories_;
+  std::vector<const EntryVersion*> removed_files_;
+  std::vector<const EntryVersion*> restored_files_;
+  std::set<uint64_t> unremoved_ids_;
+  UndeleteTreeResult result_;
+  absl::Status failure_;
+};
+
+absl::StatusOr<std::string> GetCanonicalPath(const std::string& path) {
+  ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
+  return JoinPath(components);
+}
+
+}  // namespace
+
+Task<absl::StatusOr<UndeleteTreeResult>> RecoverTree(ClientCore& core, std::string path,
+                                                     UndeleteTreeOptions options,
+                                                     std::vector<proto::TrashEntry> entries) {
+  CO_ASSIGN_OR_RETURN(const std::string root, GetCanonicalPath(path));
+  CO_ASSIGN_OR_RETURN(const std::string destination,
+                      GetCanonicalPath(options.destination.empty() ? path : options.destination));
+  const int64_t time_unix_ms = std::max(options.deleted_after_unix_ms, kEarliestRecoveryTimeUnixMs);
+  CO_ASSIGN_OR_RETURN(TreeHistory history,
+                      co_await ReadTreeHistory(core, root, destination, entries, time_unix_ms));
+  if (entries.empty() && !history.has_recovered_files)
+    co_return MakeNoTrashEntryError(path, options);
+  TreeRecovery recovery(core, root, destination, time_unix_ms, std::move(history));
+  co_return co_await recovery.Recover(entries);
+}
+
+}  // namespace rackfs

@@ -1,0 +1,232 @@
+"""`undelete -r --oldest` after the changes of a --no-purge key."""
+
+import os
+import random
+import time
+from datetime import datetime, timezone
+
+import pytest
+
+from local_cluster import CommandLine, wait_until
+
+
+class Recovery:
+    """Paths are relative to `root`."""
+
+    def __init__(self, team_name, owner, tmp_path):
+        self.team_name, self.owner = team_name, owner
+        self.root = f"/{team_name}/tree"
+        owner.run_command("team", "key", "create", team_name, "--client-config", tmp_path / "key",
+                          "--no-purge")
+        self.key = CommandLine(tmp_path / "key")
+        self.start_time = None
+
+    def write_files(self, client, contents):
+        for name, content in contents.items():
+            client.run_command("put", "-p", "--overwrite", "-", f"{self.root}/{name}",
+                               stdin=content)
+
+    def try_change(self, client, *arguments, stdin=b"garbage"):
+        """An argument that begins with "./" is a relative path."""
+        return client.try_command(*(self.root + argument[1:] if argument.startswith("./")
+                                    else argument for argument in arguments), stdin=stdin)
+
+    def run_change(self, client, *arguments):
+        result = self.try_change(client, *arguments)
+        assert result.returncode == 0, result.stderr
+
+    def record_start_time(self):
+        """Takes a time that the masters place after all earlier changes and before later ones."""
+        def measure_cluster_time():
+            path = f"/{self.team_name}/clock-{time.monotonic_ns()}"
+            self.owner.run_command("mkdir", path)
+            self.owner.run_command("rm", path)
+            [entry] = self.owner.get_report("trash", "list", path)
+            return datetime.fromisoformat(entry["deletion_time"]).timestamp()
+
+        # The report omits the fraction of the second.
+        start_seconds = int(measure_cluster_time()) + 1.01
+        wait_until(lambda: time.time() > start_seconds)
+        self.start_time = datetime.fromtimestamp(start_seconds, timezone.utc).isoformat()
+
+    def try_recovery(self, *options, path=None):
+        return self.owner.try_command("undelete", "-r", "--oldest", "--deleted-after",
+                                      self.start_time, *options, path or self.root)
+
+    def run_recovery(self, *options, path=None):
+        result = self.try_recovery(*options, path=path)
+        assert result.returncode == 0, result.stderr
+        return result.stderr.decode()
+
+    def read_tree(self, root=None):
+        """Returns the content of each file, and None for each directory."""
+        root = root or self.root
+        return {entry["path"][len(root) + 1:]:
+                self.owner.read_file(entry["path"]) if entry["type"] == "file" else None
+                for entry in self.owner.get_report("ls", "-r", root)}
+
+    def read_files(self, root=None):
+        return {name: content for name, content in self.read_tree(root).items()
+                if content is not None}
+
+
+@pytest.fixture
+def recovery(add_team, tmp_path):
+    return Recovery(*add_team(), tmp_path)
+
+
+@pytest.mark.parametrize("removes_root", [False, True])
+@pytest.mark.parametrize("removed_path", ["./", "./reels"])
+def test_later_files_of_the_owner_stay(recovery, removed_path, removes_root):
+    recovery.write_files(recovery.key, {"reels/old": b"original"})
+    recovery.record_start_time()
+    recovery.write_files(recovery.owner, {"report": b"draft"})
+    recovery.write_files(recovery.owner, {"report": b"final", "attacked": b"owner"})
+    recovery.write_files(recovery.key, {"attacked": b"garbage", "reels/new": b"garbage"})
+    recovery.run_change(recovery.key, "rm", "-r", removed_path)
+    recovery.write_files(recovery.owner, {"reels/new": b"owner"})
+    if removes_root:
+        recovery.run_change(recovery.owner, "rm", "-r", "./")
+
+    for _ in range(2):
+        assert f"path={recovery.root}/report\n" in recovery.run_recovery()
+        assert recovery.read_files() == {"reels/old": b"original", "report": b"final",
+                                         "attacked": b"owner", "reels/new": b"owner"}
+
+
+def test_rotated_directories_return_to_their_paths(recovery):
+    originals = {f"daily.{index}/archive": b"original %d" % index for index in range(3)}
+    recovery.write_files(recovery.key, originals)
+    recovery.run_change(recovery.owner, "attributes", "./daily.0", "--set=origin=first")
+    recovery.record_start_time()
+    for _ in range(2):
+        recovery.run_change(recovery.key, "rm", "-r", "./daily.2")
+        for index in 1, 0:
+            recovery.run_change(recovery.key, "mv", "-T", f"./daily.{index}",
+                                f"./daily.{index + 1}")
+        recovery.write_files(recovery.key, {"daily.0/archive": b"garbage"})
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_files() == originals
+    assert [recovery.owner.get_report("stat", f"{recovery.root}/daily.{index}")["attributes"]
+            for index in range(3)] == [{"origin": "first"}, {}, {}]
+
+
+def test_only_renames_of_earlier_directories_are_undone(recovery):
+    recovery.write_files(recovery.key, {"first/inner/file": b"original"})
+    recovery.record_start_time()
+    recovery.write_files(recovery.key, {"partial/file": b"later"})
+    recovery.run_change(recovery.key, "mv", "./partial", "./complete")
+    recovery.run_change(recovery.key, "mv", "./first", "./second")
+
+    for _ in range(2):
+        recovery.run_recovery(path="/")
+        assert recovery.read_tree() == {"first": None, "first/inner": None, "complete": None,
+                                        "first/inner/file": b"original", "complete/file": b"later"}
+
+
+def test_directory_that_has_left_the_tree_is_a_conflict(recovery):
+    recovery.write_files(recovery.key, {"inner/file": b"original"})
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "mv", "./inner", f"/{recovery.team_name}/hidden")
+
+    result = recovery.try_recovery()
+    assert result.returncode == 1 and f"path={recovery.root}/inner\n" in result.stderr.decode()
+    recovery.run_recovery(path=f"/{recovery.team_name}")
+    assert recovery.read_files() == {"inner/file": b"original"}
+
+
+def test_empty_directory_does_not_block_the_recovery(recovery):
+    recovery.write_files(recovery.key, {"data/file": b"original"})
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "rm", "-r", "./data")
+    recovery.run_change(recovery.key, "mkdir", "./data")
+    recovery.run_change(recovery.owner, "rm", "-r", "./")
+
+    recovery.run_recovery()
+
+    assert recovery.read_files() == {"data/file": b"original"}
+
+
+def test_originals_take_precedence_for_the_quota(shared_cluster, recovery):
+    originals = {name: name.encode() * 100 for name in "abc"}
+    later_files = {f"{name}.locked": bytes(100) for name in originals}
+    shared_cluster.run_command("team", "quota", recovery.team_name, "--bytes=500")
+    recovery.write_files(recovery.key, originals)
+    recovery.record_start_time()
+    for name in originals:
+        recovery.write_files(recovery.key, {f"{name}.locked": bytes(100), name: b"note"})
+    recovery.run_change(recovery.owner, "rm", "-r", "./")
+
+    assert b"quota" in recovery.try_recovery().stderr
+    assert originals.items() <= recovery.read_files().items()
+    shared_cluster.run_command("team", "quota", recovery.team_name, "--bytes=0")
+    recovery.run_recovery()
+    assert recovery.read_files() == originals | later_files
+
+
+def test_retention_lock_blocks_only_its_path(recovery):
+    originals = {"locked": b"first", "other": b"second"}
+    recovery.write_files(recovery.key, originals)
+    recovery.record_start_time()
+    recovery.write_files(recovery.key, dict.fromkeys(originals, b"garbage"))
+    recovery.run_change(recovery.key, "lock", "--for=1h", "./locked")
+
+    result = recovery.try_recovery()
+    assert result.returncode == 1 and b"not restored" in result.stderr
+    assert recovery.read_files() == {"locked": b"garbage", "other": b"second"}
+    destination = f"/{recovery.team_name}/restored"
+    recovery.run_recovery("--to", destination)
+    assert recovery.read_files(destination)["locked"] == b"first"
+
+
+def test_recovery_can_be_repeated_with_an_earlier_time(recovery):
+    recovery.write_files(recovery.key, {"first": b"original", "second": b"original"})
+    recovery.record_start_time()
+    earlier_time = recovery.start_time
+    recovery.write_files(recovery.key, {"first": b"early garbage"})
+    recovery.record_start_time()
+    for _ in range(2):
+        recovery.write_files(recovery.key, {"first": b"garbage", "second": b"garbage"})
+
+    recovery.run_recovery()
+    assert recovery.read_files() == {"first": b"early garbage", "second": b"original"}
+    recovery.start_time = earlier_time
+    recovery.run_recovery()
+    assert recovery.read_files() == {"first": b"original", "second": b"original"}
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("RACKFS_RECOVERY_SEED_COUNT", 4))))
+def test_random_changes_are_undone(recovery, seed):
+    generator = random.Random(seed)
+
+    def choose_path():
+        return "./" + "/".join(generator.choices("abc", k=generator.choice([1, 1, 2, 2, 3])))
+
+    for index in range(12):
+        recovery.try_change(recovery.key, "put", "-p", "-", f"{choose_path()}/{index % 2 * 'a'}b",
+                            stdin=b"original %d" % index)
+    expected_files = recovery.read_files()
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "append", "-", f"./{min(expected_files)}")
+    for index in range(60):
+        path, other_path = choose_path(), choose_path()
+        rename = "mv", "--overwrite", "-T", path, other_path
+        recovery.try_change(recovery.key, *generator.choice([
+            ("rm", path), ("rm", "-r", path), ("rm", "--purge", path), ("mkdir", "-p", path),
+            ("put", "-p", "--overwrite", "-", path), ("append", "-", path), rename, rename, rename,
+            ("truncate", "--size=1", path), ("snapshot", path, other_path)]))
+        if index % 20 == 0:
+            expected_files[f"owner/{index}"] = b"final"
+            for content in b"draft", b"final":
+                recovery.write_files(recovery.owner, {f"owner/{index}": content})
+
+    trees = []
+    for _ in range(3):
+        if generator.random() < 0.5:
+            recovery.run_change(recovery.owner, "rm", "-r", "./")
+        recovery.run_recovery()
+        trees.append(recovery.read_files())
+        assert expected_files.items() <= trees[-1].items()
+    assert trees[0] == trees[1] == trees[2]
