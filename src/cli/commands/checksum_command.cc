@@ -1,7 +1,6 @@
 #include <map>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
@@ -16,6 +15,7 @@
 #include "client/tree/manifest.h"
 #include "client/tree/parallel_jobs.h"
 #include "common/constants.h"
+#include "common/crc32c.h"
 #include "common/mutex.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -114,23 +114,38 @@ absl::Status PrintManifest(Client& client, const std::string& directory, Algorit
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::string> ReadChecksum(Client& client, const std::string& path,
+                                         Algorithm algorithm) {
+  if (algorithm) return ComputeContentDigest(client, path, *algorithm);
+  ASSIGN_OR_RETURN(const ReadStream stream, client.OpenReadStream(path).Get());
+  for (uint32_t crc32c = 0;;) {
+    ASSIGN_OR_RETURN(const Buffer data, stream.ReadNext().Get());
+    if (data.empty()) return FormatCrc32c(crc32c);
+    crc32c = ExtendCrc32c(crc32c, data.GetView());
+  }
+}
+
+// Checks the first file that exists of those that `entry` can mean.
 absl::Status CheckEntry(Client& client, const std::string& directory, const ManifestEntry& entry) {
   const std::string prefix = directory.ends_with('/') ? directory : directory + "/";
-  if (entry.path.starts_with('/') && !entry.path.starts_with(prefix)) {
-    return absl::InvalidArgumentError("the path is not below " + directory);
+  absl::Status first_error;
+  for (const std::string& path : ListPathVariants(entry)) {
+    if (path.starts_with('/') && !path.starts_with(prefix)) {
+      first_error.Update(absl::InvalidArgumentError("the path is not below " + directory));
+      continue;
+    }
+    const absl::StatusOr<std::string> digest =
+        ReadChecksum(client, path.starts_with('/') ? path : prefix + path, entry.algorithm);
+    if (absl::IsNotFound(digest.status()) || absl::IsInvalidArgument(digest.status())) {
+      first_error.Update(digest.status());
+      continue;
+    }
+    if (!digest.ok() || *digest == entry.digest) return digest.status();
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the %s digest differs: expected=%s actual=%s",
+        entry.algorithm ? GetDigestName(*entry.algorithm) : "crc32c", entry.digest, *digest));
   }
-  const std::string path = entry.path.substr(entry.path.starts_with('/') ? prefix.size() : 0);
-  absl::StatusOr<std::string> digest = ComputeContentDigest(client, prefix + path, entry.algorithm);
-  // Windows separates components with a backslash, which is also valid in a stored name.
-  if (const std::string converted_path = absl::StrReplaceAll(path, {{"\\", "/"}});
-      converted_path != path && (absl::IsNotFound(digest.status()) ||
-                                 GetReason(digest.status()) == ErrorReason::kNameTooLong)) {
-    digest = ComputeContentDigest(client, prefix + converted_path, entry.algorithm);
-  }
-  if (!digest.ok() || *digest == entry.digest) return digest.status();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("the %s digest differs: expected=%s actual=%s",
-                      GetDigestName(entry.algorithm), entry.digest, *digest));
+  return first_error;
 }
 
 absl::Status CheckManifest(Client& client, const std::string& manifest_path,

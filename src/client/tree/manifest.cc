@@ -17,6 +17,8 @@
 namespace rackfs {
 namespace {
 
+constexpr size_t kCrc32cDigitCount = 8;
+
 // Windows PowerShell redirects output as UTF-16.
 absl::StatusOr<std::string> ConvertUtf16ToUtf8(std::string input) {
   std::string output(2 * input.size(), '\0');
@@ -40,6 +42,7 @@ struct LineFields {
   absl::string_view path;
   // Empty if the length of the digest determines the algorithm.
   absl::string_view algorithm_name;
+  bool may_have_mode_flag = false;
 };
 
 bool IsHexadecimal(absl::string_view text) {
@@ -50,8 +53,10 @@ std::optional<LineFields> SplitLine(absl::string_view line) {
   if (const size_t end = line.find_first_of(" \t");
       end != absl::string_view::npos && IsHexadecimal(line.substr(0, end))) {
     absl::string_view path = line.substr(end + 1);
-    if (!absl::ConsumePrefix(&path, " ")) absl::ConsumePrefix(&path, "*");
-    return LineFields{line.substr(0, end), path};
+    const bool has_flag = absl::ConsumePrefix(&path, " ") || absl::ConsumePrefix(&path, "*");
+    return LineFields{.digest = line.substr(0, end),
+                      .path = path,
+                      .may_have_mode_flag = !has_flag && path.find_first_of("U^?") == 0};
   }
   const size_t start = line.find('(');
   const size_t end = line.rfind(')');
@@ -62,18 +67,28 @@ std::optional<LineFields> SplitLine(absl::string_view line) {
                     absl::StripAsciiWhitespace(line.substr(0, start))};
 }
 
+std::string RemoveDotPrefix(std::string path) {
+  while (path.starts_with("./")) path.erase(0, path.find_first_not_of('/', 1));
+  return path;
+}
+
 absl::StatusOr<ManifestEntry> ParseLine(absl::string_view line) {
   const bool is_escaped = absl::ConsumePrefix(&line, "\\");
   const std::optional<LineFields> fields = SplitLine(line);
   if (!fields || fields->path.empty() || !IsHexadecimal(fields->digest)) {
     return absl::InvalidArgumentError(R"(expected "DIGEST  PATH" or "ALGORITHM (PATH) = DIGEST")");
   }
+  std::string path(fields->path);
+  if (is_escaped) path = absl::StrReplaceAll(path, {{"\\\\", "\\"}, {"\\n", "\n"}, {"\\r", "\r"}});
+  ManifestEntry entry = {RemoveDotPrefix(path), std::nullopt, absl::AsciiStrToLower(fields->digest),
+                         fields->may_have_mode_flag};
+  if (entry.digest.size() == kCrc32cDigitCount && fields->algorithm_name.empty()) return entry;
   const auto* const algorithm =
       std::ranges::find(kDigestAlgorithms, fields->digest.size(), GetDigestDigitCount);
   if (algorithm == kDigestAlgorithms.end()) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("the digest has %d digits; expected those of md5, sha1, sha256 or sha512",
-                        fields->digest.size()));
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the digest has %d digits; expected those of crc32c, md5, sha1, sha256 or sha512",
+        fields->digest.size()));
   }
   if (!fields->algorithm_name.empty()) {
     // OpenSSL 3 writes "SHA2-256".
@@ -86,13 +101,31 @@ absl::StatusOr<ManifestEntry> ParseLine(absl::string_view line) {
                                                         GetDigestDigitCount(named_algorithm)));
     }
   }
-  std::string path(fields->path);
-  if (is_escaped) path = absl::StrReplaceAll(path, {{"\\\\", "\\"}, {"\\n", "\n"}, {"\\r", "\r"}});
-  if (path.starts_with("./") || path.starts_with(".\\")) path.erase(0, 2);
-  return ManifestEntry{path, *algorithm, absl::AsciiStrToLower(fields->digest)};
+  entry.algorithm = *algorithm;
+  return entry;
 }
 
 }  // namespace
+
+std::vector<std::string> ListPathVariants(const ManifestEntry& entry) {
+  std::vector<std::string> paths = {entry.path};
+  const auto add_variants = [&](const auto& convert_path) {
+    for (size_t index = 0, count = paths.size(); index < count; ++index) {
+      std::string path = RemoveDotPrefix(std::string(convert_path(paths[index])));
+      if (!path.empty() && std::ranges::count(paths, path) == 0) paths.push_back(std::move(path));
+    }
+  };
+  if (entry.may_have_mode_flag)
+    add_variants([](const std::string& path) { return path.substr(1); });
+  add_variants([](const std::string& path) { return absl::StripLeadingAsciiWhitespace(path); });
+  add_variants([](const std::string& path) { return absl::StripTrailingAsciiWhitespace(path); });
+  add_variants([](const std::string& path) { return absl::StrReplaceAll(path, {{"\\", "/"}}); });
+  add_variants([](const std::string& path) {
+    return absl::StrReplaceAll(
+        path, {{"%25", "%"}, {"%0A", "\n"}, {"%0a", "\n"}, {"%0D", "\r"}, {"%0d", "\r"}});
+  });
+  return paths;
+}
 
 std::string FormatManifestLine(const std::string& digest, const std::string& path) {
   const std::string escaped_path =
@@ -106,9 +139,17 @@ absl::StatusOr<std::vector<ManifestEntry>> ParseManifest(std::string content) {
   }
   std::vector<ManifestEntry> entries;
   size_t line_number = 0;
-  for (absl::string_view line : absl::StrSplit(absl::StripPrefix(content, "\xef\xbb\xbf"), '\n')) {
+  const char separator = content.find('\0') == std::string::npos ? '\n' : '\0';
+  if (separator == '\n') absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &content);
+  for (absl::string_view line : absl::StrSplit(content, separator)) {
     ++line_number;
-    line = absl::StripLeadingAsciiWhitespace(absl::StripSuffix(line, "\r"));
+    // Concatenated manifests have several byte order marks.
+    line = absl::StripLeadingAsciiWhitespace(absl::StripPrefix(line, "\xef\xbb\xbf"));
+    // A comment would hide the entries of a manifest that has a stray NUL.
+    if (separator == '\0' && line.find_first_of("#;") == 0) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("line ", line_number, ": a manifest with NUL bytes cannot have comments"));
+    }
     if (line.empty() || line.front() == '#' || line.front() == ';') continue;
     absl::StatusOr<ManifestEntry> entry = ParseLine(line);
     if (!entry.ok()) return AddContext(entry.status(), absl::StrCat("line ", line_number));

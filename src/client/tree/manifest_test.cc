@@ -21,14 +21,26 @@ TEST(ManifestTest, AcceptsTheFormatsOfOtherPrograms) {
   for (const std::string& content :
        {digest + "  a (1).mov\n", digest + " *./a (1).mov", digest + " a (1).mov\n",
         digest + "\ta (1).mov\n",
-        "\xef\xbb\xbf; comment\r\n\r\n" + MakeDigest('A') + "  .\\a (1).mov\r\n",
+        "\xef\xbb\xbf; comment\r\n\r\n" + MakeDigest('A') + "  a (1).mov\r\n",
+        "# comment\r" + digest + "  .//a (1).mov\r", digest + "  a (1).mov" + '\0',
         "SHA256 (a (1).mov) = " + digest, "SHA2-256(a (1).mov)= " + digest}) {
     EXPECT_THAT(ParseManifest(content).value(), ElementsAre(expected)) << content;
   }
 }
 
+TEST(ManifestTest, OffersTheLiteralPathBeforeItsOtherMeanings) {
+  const auto list_paths = [](const std::string& text) {
+    return ListPathVariants(ParseManifest(MakeDigest() + text).value().at(0));
+  };
+  EXPECT_THAT(list_paths("  Ua"), ElementsAre("Ua"));
+  EXPECT_THAT(list_paths(" Ua"), ElementsAre("Ua", "a"));
+  EXPECT_THAT(list_paths("\t\ta "), ElementsAre("\ta ", "a ", "\ta", "a"));
+  EXPECT_THAT(list_paths("  .\\a\\b"), ElementsAre(".\\a\\b", "a/b"));
+  EXPECT_THAT(list_paths("  %250A%0A"), ElementsAre("%250A%0A", "%0A\n"));
+}
+
 TEST(ManifestTest, ParsesEveryPathThatItFormats) {
-  for (const char* path : {"a\nb", "a\\nb", "a\r", " a ", "*a", "#a"}) {
+  for (const char* path : {"a\nb", "a\\nb", "a\r", " a ", "*a", "#a", ".\\a"}) {
     EXPECT_EQ(ParseManifest(FormatManifestLine(MakeDigest(), path)).value().at(0).path, path);
   }
 }

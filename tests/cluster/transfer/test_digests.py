@@ -99,6 +99,27 @@ def test_check_accepts_a_manifest_from_windows(shared_cluster, directory, source
                                       stdin=manifest) == b"verified 1 file\n"
 
 
+def test_check_accepts_the_default_manifest(shared_cluster, directory):
+    for name in "plain", ".\\windows":
+        shared_cluster.write_file(f"{directory}/{name}", name.encode())
+    manifest = shared_cluster.run_command("checksum", "-r", directory)
+    arguments = "checksum", "--check", "-", directory
+
+    assert shared_cluster.run_command(*arguments, stdin=manifest) == b"verified 2 files\n"
+    shared_cluster.run_command("append", "-", f"{directory}/plain", stdin=b"1")
+    assert "crc32c digest differs" in shared_cluster.get_error(*arguments, stdin=manifest)
+
+
+def test_check_accepts_a_bagit_manifest(shared_cluster, directory):
+    manifest = "# delivery\r"
+    for name in "50% mix", "notes":
+        shared_cluster.write_file(f"{directory}/{name}", b"")
+        manifest += f"{hashlib.md5().hexdigest()}\t\t{name.replace('%', '%25')}\r"
+
+    assert shared_cluster.run_command("checksum", "--check", "-", directory,
+                                      stdin=manifest.encode()) == b"verified 2 files\n"
+
+
 def test_check_reads_the_data_and_names_each_failure(shared_cluster, directory, source):
     manifest = shared_cluster.run_command("checksum", "-r", "--algorithm=sha256", directory)
     shared_cluster.run_command("rm", f"{directory}/inner/b c")
