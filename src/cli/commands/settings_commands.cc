@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include <absl/strings/str_split.h>
 #include <nlohmann/json.hpp>
 
@@ -7,9 +9,12 @@
 #include "cli/output.h"
 #include "client/administration.h"
 #include "common/status.h"
+#include "common/units.h"
 
 namespace rackfs {
 namespace {
+
+constexpr const char* kTrashLifetimeKey = "trash.lifetime";
 
 void PrintDefaults(bool is_json) {
   NodeSettings defaults;
@@ -48,10 +53,42 @@ void AddShowCommand(Command& parent) {
   });
 }
 
+// A shorter lifetime also applies to the present entries of all teams. `new_value` is unset for a
+// reset, because only the leader knows the value in its file.
+absl::Status CheckTrashIsUnaffected(Client& client, const std::optional<std::string>& new_value) {
+  proto::GetClusterStatusRequest request;
+  request.set_include_settings(true);
+  ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, request).Get());
+  const auto setting =
+      std::ranges::find(status.settings(), kTrashLifetimeKey, &proto::ClusterStatus::Setting::key);
+  if (setting == status.settings().end() || !(new_value || setting->is_logged())) {
+    return absl::OkStatus();
+  }
+  std::string new_lifetime = "the value in the files";
+  if (new_value) {
+    ASSIGN_OR_RETURN(const Duration current, ParseDuration(setting->value()));
+    // The leader reports a malformed value.
+    const Duration lifetime = ParseDuration(*new_value).value_or(current);
+    if (lifetime >= current) return absl::OkStatus();
+    new_lifetime = absl::StrFormat("%s (%d seconds)", *new_value, lifetime / 1s);
+  }
+  ASSIGN_OR_RETURN(const TrashPage page, client.ListTrash("/").Get());
+  if (page.entries.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "changing %s from %s to %s permanently removes the older trash of all teams; nothing was "
+      "changed, and --force confirms it",
+      kTrashLifetimeKey, setting->value(), new_lifetime));
+}
+
+const bool& AddForceFlag(Command& command) {
+  return command.AddFlag("--force", "Shorten trash.lifetime although the trash has entries");
+}
+
 void AddSetCommand(Command& parent) {
   Command& command = parent.AddCommand("set", "Change settings of the masters without a restart");
   const auto& assignments = command.AddArguments("KEY=VALUE", "Setting and its new value");
-  SetClientAction(command, [&](Client& client) {
+  const auto& is_forced = AddForceFlag(command);
+  SetClientAction(command, [&](Client& client) -> absl::Status {
     proto::AdministrationRequest request;
     for (const std::string& assignment : assignments) {
       if (assignment.find('=') == std::string::npos) {
@@ -60,6 +97,9 @@ void AddSetCommand(Command& parent) {
       }
       const std::pair<std::string, std::string> parts =
           absl::StrSplit(assignment, absl::MaxSplits('=', 1));
+      if (parts.first == kTrashLifetimeKey && !is_forced) {
+        RETURN_IF_ERROR(CheckTrashIsUnaffected(client, parts.second));
+      }
       proto::LoggedSettings::Entry& entry = *request.mutable_update_settings()->add_entries();
       entry.set_key(parts.first);
       entry.set_value(parts.second);
@@ -71,7 +111,11 @@ void AddSetCommand(Command& parent) {
 void AddResetCommand(Command& parent) {
   Command& command = parent.AddCommand("reset", "Return settings to their values in the files");
   const auto& keys = command.AddArguments("KEY", "Setting");
-  SetClientAction(command, [&](Client& client) {
+  const auto& is_forced = AddForceFlag(command);
+  SetClientAction(command, [&](Client& client) -> absl::Status {
+    if (std::ranges::count(keys, kTrashLifetimeKey) > 0 && !is_forced) {
+      RETURN_IF_ERROR(CheckTrashIsUnaffected(client, std::nullopt));
+    }
     proto::AdministrationRequest request;
     request.mutable_update_settings()->mutable_reset_keys()->Add(keys.begin(), keys.end());
     return AdministerCluster(client, request).Get().status();

@@ -33,8 +33,11 @@ def test_logged_lifetime_protects_the_trash_across_a_restart(cluster):
     cluster.start_nodes()
 
     assert get_setting(cluster, "trash.lifetime") == ("30d", "log")
+    for arguments in ("set", "trash.lifetime=1m"), ("reset", "trash.lifetime"):
+        assert "--force" in cluster.get_error("settings", *arguments)
+    cluster.run_command("settings", "set", "trash.lifetime=31d")
     assert len(cluster.get_report("trash", "list")) == 1
-    cluster.run_command("settings", "reset", "trash.lifetime")
+    cluster.run_command("settings", "reset", "trash.lifetime", "--force")
     wait_until(lambda: cluster.get_report("trash", "list") == [])
 
 
