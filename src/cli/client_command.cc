@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "cli/exit_status.h"
 #include "common/config_file.h"
 #include "common/status.h"
 
@@ -29,7 +30,7 @@ void SetClientConfigAction(Command& command, std::function<absl::Status(ClientCo
   command.SetAction([&path, &timeout, load_config, action = std::move(action)]() -> absl::Status {
     ASSIGN_OR_RETURN(ClientConfig config, LoadSelectedConfig(path, load_config));
     config.timeout = timeout;
-    return action(std::move(config));
+    return AddClusterHint(action(std::move(config)));
   });
 }
 

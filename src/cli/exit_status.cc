@@ -26,15 +26,11 @@ std::string_view FindCorrectiveAction(const absl::Status& status) {
     case ErrorReason::kQuotaExceeded:
       return "remove files and run `rackfs trash purge`, abort what `rackfs uploads list` shows, "
              "or raise it with `rackfs team quota`";
-    case ErrorReason::kNoSpace:
-      return "run `rackfs trash purge`, abort what `rackfs uploads list` shows, or add "
-             "chunkservers";
     default:
       break;
   }
   if (absl::IsUnauthenticated(status))
     return "check access_key and secret_key in the configuration";
-  if (absl::IsDataLoss(status)) return "`rackfs fsck --deep PATH` lists the damaged ranges";
   if (IsRetryable(status))
     return "check that the cluster is running, then retry or raise --timeout";
   return "";
@@ -52,6 +48,17 @@ absl::Status AddHint(const absl::Status& status, std::string_view corrective_act
   status.ForEachPayload(
       [&](absl::string_view key, const absl::Cord& value) { result.SetPayload(key, value); });
   return result;
+}
+
+absl::Status AddClusterHint(const absl::Status& status) {
+  if (GetReason(status) == ErrorReason::kNoSpace) {
+    return AddHint(
+        status,
+        "run `rackfs trash purge`, abort what `rackfs uploads list` shows, or add chunkservers");
+  }
+  return absl::IsDataLoss(status)
+             ? AddHint(status, "`rackfs fsck --deep PATH` lists the damaged ranges")
+             : status;
 }
 
 absl::Status SuggestOverwrite(const absl::Status& status) {

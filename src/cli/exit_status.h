@@ -15,6 +15,10 @@ inline constexpr int kRetryableExitStatus = 75;
 // Appends `corrective_action` to the message of a failed `status`. Preserves the code and details.
 absl::Status AddHint(const absl::Status& status, std::string_view corrective_action);
 
+// Adds the corrective action for a lack of space or lost data. Only for the errors of a client,
+// because a command that works on local disks has the same ones.
+absl::Status AddClusterHint(const absl::Status& status);
+
 // Adds the corrective action to an AlreadyExists `status`.
 absl::Status SuggestOverwrite(const absl::Status& status);
 

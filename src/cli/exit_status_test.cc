@@ -17,5 +17,19 @@ TEST(ExitStatusTest, OnlyFailuresWithoutEffectAreRetryable) {
             kFailureExitStatus);
 }
 
+TEST(ExitStatusTest, OnlyErrorsOfTheClusterGetItsCorrectiveActions) {
+  const auto get_report = [](const absl::Status& status) {
+    testing::internal::CaptureStderr();
+    ReportStatus(status);
+    return testing::internal::GetCapturedStderr();
+  };
+  for (const absl::Status& error :
+       {WithReason(absl::ResourceExhaustedError("error"), ErrorReason::kNoSpace),
+        absl::DataLossError("error")}) {
+    EXPECT_EQ(get_report(error), "rackfs: error\n");
+    EXPECT_NE(get_report(AddClusterHint(error)).find("`rackfs "), std::string::npos);
+  }
+}
+
 }  // namespace
 }  // namespace rackfs
