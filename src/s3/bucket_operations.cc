@@ -94,6 +94,11 @@ absl::Status CreateBucket(Context& context) {
     ASSIGN_OR_RETURN(options.unchanged_since_version, FetchNamespaceVersion(context.client));
     RETURN_IF_ERROR(CheckClientConnected(context));
     const absl::Status status = context.client.CreateDirectory(path, options).Get().status();
+    if (absl::IsPermissionDenied(status)) {
+      // rclone sends this request before an upload, also with a key for a path inside the bucket.
+      const auto bucket = context.client.GetFileInfo(path, {.requires_write_access = true}).Get();
+      if (bucket.ok() && bucket->is_directory) return absl::OkStatus();
+    }
     return absl::IsAlreadyExists(status) ? MakeError("KeyConflict", path + " is a file") : status;
   }));
   return context.exchange.SendResponse(200, {{"Location", path}});

@@ -167,6 +167,8 @@ def test_key_with_a_path_reaches_nothing_else(team, gateway):
     assert describe_tree(team.owner, f"{team.root}/in2") == outside
 
     s3 = gateway.create_client(key)
+    # rclone begins each upload with this request.
+    s3.create_bucket(Bucket=team.name)
     upload = {"Bucket": team.name, "Key": "in/parts"}
     upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
     etag = s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
