@@ -29,7 +29,8 @@ enum class TreeAction : uint8_t {
 // Each function may be empty. Paths are relative to the two directories of the transfer.
 struct TreeTransferOptions {
   // Replaces the files that differ. Without this or `update`, such a file is an error. Only the
-  // files that the destination had at the start are replaced.
+  // versions that the destination had at the start are replaced or deleted. Without this, neither
+  // is a local file that is open for writing.
   bool overwrite = false;
   // Reads no file whose size and modification time are equal on both sides, and replaces the
   // others. A file with a later time at the destination is kept unless `overwrite` is set.
@@ -72,12 +73,20 @@ struct DroppedProperties {
   uint64_t acl_count = 0;
 };
 
+// A file that TreeTransferOptions::update has not replaced, because the destination is newer.
+struct KeptFile {
+  std::string path;
+  uint64_t source_size = 0;
+  uint64_t destination_size = 0;
+};
+
 struct TreeTransferResult {
   absl::Status status;
   // If set, the destination may have changed even if `status` is retryable.
   bool has_started = false;
   uint64_t kept_newer_count = 0;
   DroppedProperties dropped;
+  std::vector<KeptFile> kept_files;
 };
 
 // Copy the content of one directory into the other, which is created if it is missing. Modes,

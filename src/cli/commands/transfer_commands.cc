@@ -59,6 +59,7 @@ absl::Status RunPut(Client& client, const std::string& local, const std::string&
   }
   if (local != "-" && fs::is_directory(local)) {
     if (!flags.is_recursive) return MakeRecursionError(local);
+    RETURN_IF_ERROR(flags.CheckRepeatable(local, path, destination));
     status =
         RunTreeCopy(client, UploadTree, local, destination, options, flags.FormatCommand("put"));
   } else {
@@ -107,6 +108,7 @@ absl::Status RunGet(Client& client, const std::string& source, const std::string
     return DownloadSingleFile(client, path, destination, flags.overwrite);
   }
   if (!flags.is_recursive) return MakeRecursionError(path);
+  RETURN_IF_ERROR(flags.CheckRepeatable(source, local, destination));
   if (flags.delete_extraneous && destination != local && fs::is_symlink(destination)) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "%s is a symbolic link, which --delete does not follow; to use its target, copy SOURCE/. "

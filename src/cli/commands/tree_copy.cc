@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
+#include "cli/commands/remote_path.h"
 #include "cli/exit_status.h"
 #include "cli/interruption.h"
 #include "cli/output.h"
@@ -33,6 +34,26 @@ const char* GetActionName(TreeAction action) {
 
 void PrintAction(TreeAction action, const std::string& path) {
   PrintLine(absl::StrFormat("%-7s %s", GetActionName(action), EscapeControlCharacters(path)));
+}
+
+// Fails if a file differs in size, as the remainder of another program's interrupted copy does.
+absl::Status ReportKeptFiles(const std::vector<KeptFile>& files, const std::string& destination) {
+  if (files.empty()) return absl::OkStatus();
+  size_t different_count = 0;
+  for (const KeptFile& file : files) {
+    different_count += file.source_size != file.destination_size;
+    PrintError(absl::StrFormat("kept: source_size=%d destination_size=%d path=%s", file.source_size,
+                               file.destination_size, AppendPathComponent(destination, file.path)));
+  }
+  const std::string summary = absl::StrFormat("kept %s with a later time at the destination",
+                                              FormatCount(files.size(), "file"));
+  const std::string hint = "; --update --overwrite replaces such files";
+  if (different_count > 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s, %d with another size%s", summary, different_count, hint));
+  }
+  PrintError("warning: " + summary + hint);
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -73,6 +94,21 @@ absl::Status CopyFlags::CheckSingleFileOptions(const std::string& path) const {
       " is not a directory; --update, --delete, --exclude and --dry-run apply only to trees");
 }
 
+absl::Status CopyFlags::CheckRepeatable(const std::string& source, const std::string& argument,
+                                        const std::string& destination) const {
+  const std::string name = GetBaseName(source);
+  if (!(update || delete_extraneous) || name.empty() || argument.ends_with('/')) {
+    return absl::OkStatus();
+  }
+  // The first copy creates `argument`, and later ones would descend into it.
+  if (destination != argument && GetBaseName(argument) != name) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "--update and --delete need an unambiguous destination, because a repeated copy would go to "
+      "%s; name the source %s to update %s itself, or the destination %s",
+      AppendPathComponent(argument, name), QuoteShellWord(AppendPathComponent(source, ".")),
+      argument, QuoteShellWord(argument + "/")));
+}
+
 std::string CopyFlags::FormatCommand(const std::string& name) const {
   return name + parent_command.FormatGivenOptions();
 }
@@ -96,12 +132,9 @@ absl::Status RunTreeCopy(Client& client, decltype(UploadTree) copy_tree, const s
   progress_bar.reset();
 
   WarnAboutDroppedProperties(result.dropped);
-  if (result.kept_newer_count > 0 && !options.is_dry_run) {
-    PrintError(
-        absl::StrFormat("warning: kept %s with a later time at the destination; --update "
-                        "--overwrite replaces such files",
-                        FormatCount(result.kept_newer_count, "file")));
-  }
+  if (options.is_dry_run) return result.status;
+  absl::Status kept_status = ReportKeptFiles(result.kept_files, destination);
+  if (result.status.ok()) return kept_status;
   if (!result.has_started) return result.status;
   return MarkPartiallyApplied(
       result.status, absl::StrFormat("the copy is incomplete; continue it with `rackfs %s %s %s`",

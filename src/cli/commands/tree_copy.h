@@ -21,6 +21,10 @@ struct CopyFlags {
   TreeTransferOptions MakeTreeOptions() const;
   // Refuses the options that apply only to trees, for a copy of the file `path`.
   absl::Status CheckSingleFileOptions(const std::string& path) const;
+  // Refuses an update of a tree whose `destination` depends on whether an earlier copy of `source`
+  // has created the directory `argument`.
+  absl::Status CheckRepeatable(const std::string& source, const std::string& argument,
+                               const std::string& destination) const;
   // Returns `name` and the options on the command line.
   std::string FormatCommand(const std::string& name) const;
 

@@ -37,7 +37,7 @@ absl::Status CheckDestination(const std::string& path, bool overwrite) {
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
                                         const std::string& local_path,
                                         const DownloadOptions& options,
-                                        const std::optional<LocalFileIdentity>& replaced_file) {
+                                        const std::optional<ExpectedFile>& replaced_file) {
   RETURN_IF_ERROR(CheckDestination(local_path, options.overwrite));
   BlockingExecutor executor(ClientLoop::FromClient(client), options.transfer.stop_token);
   std::optional<LocalPartialFile> output(std::in_place, local_path, options.overwrite,
@@ -56,8 +56,12 @@ Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, std::s
       std::move(options.transfer),
       [file, local_path, overwrite = options.overwrite, sync_directory = options.sync_directory](
           Client& client, const TransferOptions& transfer) {
+        std::optional<ExpectedFile> replaced_file;
+        if (const auto version = overwrite ? StartChangeDetection(local_path) : std::nullopt) {
+          replaced_file = {*version, /*allows_open_writers=*/true};
+        }
         return DownloadToPath(client, file, local_path, {overwrite, transfer, sync_directory},
-                              FindFileIdentity(local_path));
+                              replaced_file);
       });
 }
 

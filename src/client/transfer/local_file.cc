@@ -57,6 +57,10 @@ timespec FromUnixTimeNs(int64_t time_ns) {
   return {seconds.count(), (time - seconds).count()};
 }
 
+std::array<timespec, 2> MakeLocalTimes(int64_t modification_time_unix_ns) {
+  return {timespec{.tv_nsec = UTIME_NOW}, FromUnixTimeNs(modification_time_unix_ns)};
+}
+
 LocalFile LocalFile::FromDescriptor(int descriptor, std::stop_token stop_token) {
   return {descriptor, absl::StrCat("descriptor ", descriptor), std::move(stop_token)};
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -33,6 +34,10 @@ bool IsAttributeRefusal(int error_number);
 // Saturates outside the years 1678 to 2261.
 int64_t ToUnixTimeNs(const timespec& time);
 timespec FromUnixTimeNs(int64_t time_ns);
+
+// Returns the argument of futimens(2) that sets the modification time. It sets the access time too,
+// because libfuse 2 ignores a request with UTIME_OMIT.
+std::array<timespec, 2> MakeLocalTimes(int64_t modification_time_unix_ns);
 
 // The delay with which a blocked transfer notices a stop request, and the error that it returns.
 inline constexpr std::chrono::milliseconds kStopCheckInterval{100};

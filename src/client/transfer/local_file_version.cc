@@ -5,6 +5,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <ctime>
 #include <fstream>
 #include <random>
@@ -88,8 +89,7 @@ LocalFileVersion LocalFileVersion::FromAttributes(const struct stat& attributes)
 
 bool LocalFileVersion::IsSameFile(const LocalFileVersion& other) const {
   return identity == other.identity ||
-         (size == other.size && modification_time_unix_ns == other.modification_time_unix_ns &&
-          change_time_unix_ns == other.change_time_unix_ns);
+         (HasSameSizeAndTime(other) && change_time_unix_ns == other.change_time_unix_ns);
 }
 
 std::string LocalFileVersion::FormatFingerprint() const {
@@ -148,6 +148,29 @@ bool EnableChangeDetection(const LocalFile& file, const LocalFileVersion& versio
 bool EnableChangeDetection(const std::string& path, const LocalFileVersion& version) {
   const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(path, O_RDONLY);
   return descriptor.ok() && EnableChangeDetection(LocalFile(descriptor->GetValue(), path), version);
+}
+
+std::optional<LocalFileVersion> StartChangeDetection(const std::string& path) {
+  const auto status = GetLocalFileStatus(path, /*follows_symlink=*/false);
+  if (!status.ok()) return std::nullopt;
+  if (S_ISREG(status->mode)) EnableChangeDetection(path, status->version);
+  return status->version;
+}
+
+bool HasOpenWriter(const std::string& path) {
+  const auto status = GetLocalFileStatus(path, /*follows_symlink=*/false);
+  if (!status.ok() || !S_ISREG(status->mode)) return false;
+  const auto file = OpenLocalFile(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  struct statfs file_system = {};
+  if (!file.ok() || fstatfs(file->GetValue(), &file_system) != 0) return false;
+  // A network file system refuses a lease for other reasons too.
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  if (!HasReliableChangeTime(type) && type != TMPFS_MAGIC && type != OVERLAYFS_SUPER_MAGIC) {
+    return false;
+  }
+  // An open() before the lease ends would otherwise send SIGIO, which terminates the process.
+  return fcntl(file->GetValue(), F_SETSIG, SIGURG) == 0 &&
+         fcntl(file->GetValue(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
 }
 
 std::string GetMountIdentity(const LocalFile& file) {

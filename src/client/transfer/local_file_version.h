@@ -37,6 +37,11 @@ struct LocalFileVersion {
   // so an equal size and equal times suffice too.
   bool IsSameFile(const LocalFileVersion& other) const;
 
+  // Ignores the change time, which a rename and the removal of any hard link advance.
+  bool HasSameSizeAndTime(const LocalFileVersion& other) const {
+    return size == other.size && modification_time_unix_ns == other.modification_time_unix_ns;
+  }
+
   // Returns the text that a resumable upload stores.
   std::string FormatFingerprint() const;
 
@@ -66,6 +71,14 @@ std::optional<LocalFileIdentity> FindFileIdentity(const FileDescriptor& descript
 // false.
 bool EnableChangeDetection(const LocalFile& file, const LocalFileVersion& version);
 bool EnableChangeDetection(const std::string& path, const LocalFileVersion& version);
+
+// Returns the version of `path`, if that exists, and enables the change detection of a regular
+// file. Does not follow a symbolic link.
+std::optional<LocalFileVersion> StartChangeDetection(const std::string& path);
+
+// True if a process has the regular file `path` open or mapped for writing. The kernel tells that
+// only on a local file system, and only to the owner of the file and to root.
+bool HasOpenWriter(const std::string& path);
 
 // Versions are comparable only within one mount, because two file system images can agree in all
 // their fields. Returns a text that is equal only for files of one mount during one boot. Before

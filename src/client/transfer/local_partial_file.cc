@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <random>
 #include <utility>
 
@@ -27,13 +26,7 @@ constexpr std::string_view kMarkerTrailerPrefix = "rackfs-partial 0 ";
 
 // `tag` distinguishes the partial files of names with the same beginning.
 fs::path GetPartialPath(const fs::path& path, uint64_t tag) {
-  constexpr size_t kMaxStemBytes = 200;
-  const std::string name = path.filename();
-  size_t stem_bytes = std::min(name.size(), kMaxStemBytes);
-  // Some file systems refuse a name that ends within a UTF-8 character.
-  while (stem_bytes > 0 && (static_cast<uint8_t>(name[stem_bytes]) & 0xC0) == 0x80) --stem_bytes;
-  return path.parent_path() /
-         absl::StrFormat(".%s.%08x%s", name.substr(0, stem_bytes), tag, kPartialSuffix);
+  return GetHiddenPath(path, tag, kPartialSuffix);
 }
 
 std::optional<struct stat> FindAttributes(const fs::path& path) {
@@ -55,8 +48,26 @@ std::string ReadTrailer(const LocalFile& file) {
   return trailer.ok() ? std::string(trailer->GetView()) : "";
 }
 
-std::array<timespec, 2> GetTimes(const FileInfo& source) {
-  return {timespec{.tv_nsec = UTIME_OMIT}, FromUnixTimeNs(source.modification_time_unix_ns)};
+// Omits the times that a rename can change.
+std::string FormatRecord(LocalFileVersion version) {
+  version.change_time_unix_ns = 0;
+  return version.FormatFingerprint();
+}
+
+bool MatchesRecord(const struct stat& attributes, const fs::path& record_path) {
+  const std::string expected = FormatRecord(LocalFileVersion::FromAttributes(attributes));
+  const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(record_path, O_RDONLY);
+  if (!descriptor.ok()) return false;
+  const auto record =
+      LocalFile(descriptor->GetValue(), record_path).ReadBytes(expected.size() + 1, /*offset=*/0);
+  return record.ok() && record->GetView() == expected;
+}
+
+// A missing record only keeps a later download from removing the replaced file.
+void WriteRecord(const LocalFileVersion& version, const fs::path& record_path) {
+  const auto descriptor = OpenLocalFile(record_path, O_WRONLY | O_CREAT | O_EXCL);
+  if (!descriptor.ok()) return;
+  WriteAllBytes(descriptor->GetValue(), FormatRecord(version), record_path).IgnoreError();
 }
 
 absl::Status MakeConcurrentDownloadError(const fs::path& path) {
@@ -71,7 +82,7 @@ bool IsPartialFileName(std::string_view name) {
 }
 
 LocalPartialFile::LocalPartialFile(fs::path final_path, bool overwrite,
-                                   const std::optional<LocalFileIdentity>& replaced_file,
+                                   const std::optional<ExpectedFile>& replaced_file,
                                    std::stop_token stop_token)
     : final_path_(std::move(final_path)),
       overwrite_(overwrite),
@@ -126,6 +137,8 @@ absl::Status LocalPartialFile::PublishFile(const FileInfo& source) {
   }
   absl::Status status = CheckNamesThisFile(link_path);
   if (status.ok()) status = SyncWithAttributes(source, mode);
+  if (status.ok() && replaced_file_)
+    WriteRecord(replaced_file_->version, GetRecordPath(attributes));
   return PublishLink(link_path, std::move(status));
 }
 
@@ -158,6 +171,10 @@ fs::path LocalPartialFile::GetLinkPath(const struct stat& attributes) const {
   return GetPartialPath(final_path_, attributes.st_ino | uint64_t{1} << 63);
 }
 
+fs::path LocalPartialFile::GetRecordPath(const struct stat& attributes) const {
+  return GetPartialPath(final_path_, attributes.st_ino | uint64_t{1} << 62);
+}
+
 absl::StatusOr<std::optional<uint64_t>> LocalPartialFile::OpenWithLock(const FileInfo& source) {
   path_ = SelectPath(NameKind::kLocked);
   if (const std::optional<struct stat> found = FindAttributes(path_)) {
@@ -174,7 +191,7 @@ absl::StatusOr<std::optional<uint64_t>> LocalPartialFile::OpenWithLock(const Fil
       // An own file is read-only if its download was interrupted after it had set the final mode.
       return status;
     }
-    RemoveEarlierFile();
+    RETURN_IF_ERROR(RemoveEarlierFile());
   }
   RETURN_IF_ERROR(CreateFile(source));
   ASSIGN_OR_RETURN(const bool is_locked, LockFile());
@@ -187,7 +204,7 @@ absl::StatusOr<std::optional<uint64_t>> LocalPartialFile::OpenWithLock(const Fil
 absl::StatusOr<uint64_t> LocalPartialFile::OpenWithoutLock(const FileInfo& source) {
   path_ = SelectPath(NameKind::kUnlocked);
   const absl::StatusOr<FileDescriptor> earlier = OpenLocalFile(path_, O_RDONLY | O_NOFOLLOW);
-  RemoveEarlierFile();
+  RETURN_IF_ERROR(RemoveEarlierFile());
   RETURN_IF_ERROR(CreateFile(source));
   if (!earlier.ok()) return 0;
   const LocalFile earlier_file(earlier->GetValue(), path_);
@@ -222,15 +239,26 @@ absl::StatusOr<bool> LocalPartialFile::LockFile() const {
   return true;
 }
 
-void LocalPartialFile::RemoveEarlierFile() const {
+absl::Status LocalPartialFile::RemoveEarlierFile() const {
   const std::optional<struct stat> attributes = FindAttributes(path_);
-  if (!attributes || !BelongsToDownload(path_, *attributes)) return;
-  unlink(path_.c_str());
-  // After the publication, the second name is that of the replaced file.
+  if (!attributes || !BelongsToDownload(path_, *attributes)) return absl::OkStatus();
+  // After the publication, the second name is that of the displaced file.
   const fs::path link_path = GetLinkPath(*attributes);
-  if (NamesFile(link_path, *attributes) || (overwrite_ && NamesFile(final_path_, *attributes))) {
-    unlink(link_path.c_str());
+  const fs::path record_path = GetRecordPath(*attributes);
+  absl::Status status;
+  if (const std::optional<struct stat> linked = FindAttributes(link_path)) {
+    if (linked->st_ino == attributes->st_ino || MatchesRecord(*linked, record_path)) {
+      unlink(link_path.c_str());
+    } else {
+      ASSIGN_OR_RETURN(const fs::path displaced_path, DisplaceFile(link_path, final_path_));
+      status = absl::FailedPreconditionError(absl::StrFormat(
+          "an interrupted download has displaced a newer version of %s, which is now %s",
+          final_path_.string(), displaced_path.string()));
+    }
   }
+  unlink(record_path.c_str());
+  unlink(path_.c_str());
+  return status;
 }
 
 absl::Status LocalPartialFile::CopyWrittenBlocks(const LocalFile& earlier_file, uint64_t size) {
@@ -249,7 +277,8 @@ absl::Status LocalPartialFile::SyncWithAttributes(const FileInfo& source, mode_t
   if (fchmod(file_.GetDescriptor(), mode) != 0 && !IsAttributeRefusal(errno)) {
     return MakeLocalError("cannot set the mode of", file_.GetName());
   }
-  if (futimens(file_.GetDescriptor(), GetTimes(source).data()) != 0 ||
+  if (futimens(file_.GetDescriptor(), MakeLocalTimes(source.modification_time_unix_ns).data()) !=
+          0 ||
       fsync(file_.GetDescriptor()) != 0) {
     return MakeLocalError("cannot sync", file_.GetName());
   }
@@ -266,7 +295,7 @@ absl::Status LocalPartialFile::PublishWithoutLink(const FileInfo& source, mode_t
   RETURN_IF_ERROR(RenameLocalFile(path_, complete_path, /*overwrite=*/true));
   absl::Status status = CheckNamesThisFile(complete_path);
   if (status.ok()) {
-    status = overwrite_ ? RenameAfterCheck(complete_path, final_path_, replaced_file_)
+    status = overwrite_ ? RenameByDisplacement(complete_path, final_path_, replaced_file_)
                         : RenameLocalFile(complete_path, final_path_, /*overwrite=*/false);
   }
   if (status.ok()) return marker == 0 ? status : SyncWithAttributes(source, mode);
@@ -285,7 +314,8 @@ absl::Status LocalPartialFile::PublishSymlink(const FileInfo& source, const std:
   }
   return PublishLink(
       link_path,
-      utimensat(AT_FDCWD, link_path.c_str(), GetTimes(source).data(), AT_SYMLINK_NOFOLLOW) == 0
+      utimensat(AT_FDCWD, link_path.c_str(),
+                MakeLocalTimes(source.modification_time_unix_ns).data(), AT_SYMLINK_NOFOLLOW) == 0
           ? absl::OkStatus()
           : MakeLocalError("cannot set the modification time of", file_.GetName()));
 }
@@ -296,6 +326,9 @@ absl::Status LocalPartialFile::PublishLink(const fs::path& link_path, absl::Stat
   if (status.ok()) {
     status = overwrite_ ? RenameByExchange(link_path, final_path_, replaced_file_)
                         : RenameLocalFile(link_path, final_path_, /*overwrite=*/false);
+  }
+  if (const auto attributes = file_.GetAttributes(); attributes.ok() && replaced_file_) {
+    unlink(GetRecordPath(*attributes).c_str());
   }
   RemoveFile();
   if (!status.ok() && FindFileIdentity(link_path) == linked_file) unlink(link_path.c_str());

@@ -25,8 +25,7 @@ namespace rackfs {
 class LocalPartialFile final : public PartialFile {
  public:
   LocalPartialFile(std::filesystem::path final_path, bool overwrite,
-                   const std::optional<LocalFileIdentity>& replaced_file,
-                   std::stop_token stop_token);
+                   const std::optional<ExpectedFile>& replaced_file, std::stop_token stop_token);
 
   absl::StatusOr<uint64_t> OpenExclusively(const FileInfo& source) override;
   absl::StatusOr<Buffer> ReadBytes(uint64_t offset, uint64_t length) override;
@@ -44,6 +43,8 @@ class LocalPartialFile final : public PartialFile {
   bool BelongsToDownload(const std::filesystem::path& path, const struct stat& attributes) const;
   // The second name that the partial file with `attributes` has during its publication.
   std::filesystem::path GetLinkPath(const struct stat& attributes) const;
+  // The file that records which file its publication may replace.
+  std::filesystem::path GetRecordPath(const struct stat& attributes) const;
 
   // These return the size of the file, which is zero if it is new. The first one returns nullopt,
   // and leaves no file, if the file system has no locks.
@@ -54,8 +55,9 @@ class LocalPartialFile final : public PartialFile {
   absl::Status OpenPath(int flags, mode_t mode);
   // Returns false if the file system has no locks.
   absl::StatusOr<bool> LockFile() const;
-  // Removes the names that an interrupted download has left.
-  void RemoveEarlierFile() const;
+  // Removes the names that an interrupted download has left. Fails once, and keeps the file, if
+  // that download has displaced one that it did not expect.
+  absl::Status RemoveEarlierFile() const;
   absl::Status CopyWrittenBlocks(const LocalFile& earlier_file, uint64_t size);
 
   absl::Status SyncWithAttributes(const FileInfo& source, mode_t mode) const;
@@ -69,7 +71,7 @@ class LocalPartialFile final : public PartialFile {
   const std::filesystem::path final_path_;
   const bool overwrite_;
   const std::stop_token stop_token_;
-  const std::optional<LocalFileIdentity> replaced_file_;
+  const std::optional<ExpectedFile> replaced_file_;
   std::filesystem::path path_;
   std::optional<FileDescriptor> descriptor_;
   LocalFile file_{-1, ""};

@@ -3,43 +3,119 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <random>
 #include <utility>
 
 #include <absl/strings/str_format.h>
 
 #include "client/transfer/local_file.h"
+#include "common/status.h"
 
 namespace rackfs {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kDisplacedSuffix = ".rackfs-displaced";
+
 // In this order of the names, inotify's last event for `destination` is IN_MOVED_TO.
 bool ExchangeFiles(const fs::path& source, const fs::path& destination) {
   return renameat2(AT_FDCWD, destination.c_str(), AT_FDCWD, source.c_str(), RENAME_EXCHANGE) == 0;
 }
 
-// Returns the identity of `expected` after the exchange, or nullopt if nothing was exchanged.
-std::optional<LocalFileIdentity> ExchangeAfterCheck(
-    const fs::path& source, const fs::path& destination,
-    const std::optional<LocalFileIdentity>& expected) {
-  const absl::StatusOr<FileDescriptor> descriptor = OpenLocalFile(destination, O_PATH | O_NOFOLLOW);
-  if (!expected || !descriptor.ok() || FindFileIdentity(*descriptor) != expected ||
-      !ExchangeFiles(source, destination)) {
-    return std::nullopt;
-  }
-  // A rename on overlayfs copies a file of a lower layer, which changes its creation time.
-  return FindFileIdentity(*descriptor).value_or(*expected);
+absl::Status MakeChangedError(const fs::path& path) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "another process has created, changed or replaced %s during the download", path.string()));
 }
 
-absl::Status MakeReplacedError(const fs::path& destination) {
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "another process has created or replaced %s during the download", destination.string()));
+absl::Status MakeUnrestoredError(const absl::Status& cause, const fs::path& displaced_path) {
+  return absl::FailedPreconditionError(absl::StrFormat("%s; its file could not be restored from %s",
+                                                       cause.message(), displaced_path.string()));
+}
+
+// `path` is the present name of the file, and `original_path` appears in errors.
+absl::Status CheckFileAt(const fs::path& path, const ExpectedFile& expected,
+                         const fs::path& original_path) {
+  // This precedes the comparison, because a writer can write and close in between.
+  if (!expected.allows_open_writers && HasOpenWriter(path)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("another process has %s open for writing; --overwrite ignores that",
+                        original_path.string()));
+  }
+  ASSIGN_OR_RETURN(const LocalFileStatus current,
+                   GetLocalFileStatus(path, /*follows_symlink=*/false));
+  const bool is_expected =
+      current.version.IsSameFile(expected.version) &&
+      (S_ISDIR(current.mode) || current.version.HasSameSizeAndTime(expected.version));
+  return is_expected ? absl::OkStatus() : MakeChangedError(original_path);
+}
+
+// Opens `path` if it is `expected`. The descriptor identifies the file after a rename, which on
+// overlayfs copies a file of a lower layer and so changes its creation time.
+absl::StatusOr<FileDescriptor> OpenExpectedFile(const fs::path& path,
+                                                const ExpectedFile& expected) {
+  ASSIGN_OR_RETURN(FileDescriptor descriptor, OpenLocalFile(path, O_PATH | O_NOFOLLOW));
+  RETURN_IF_ERROR(CheckExpectedFile(path, expected));
+  if (FindFileIdentity(descriptor) != FindFileIdentity(path)) return MakeChangedError(path);
+  return descriptor;
+}
+
+ExpectedFile UpdateIdentity(ExpectedFile expected, const FileDescriptor& descriptor) {
+  expected.version.identity = FindFileIdentity(descriptor).value_or(expected.version.identity);
+  return expected;
+}
+
+// Returns `expected` as it is after the exchange, or nullopt if nothing was exchanged.
+std::optional<ExpectedFile> ExchangeAfterCheck(const fs::path& source, const fs::path& destination,
+                                               const ExpectedFile& expected) {
+  const absl::StatusOr<FileDescriptor> descriptor = OpenExpectedFile(destination, expected);
+  if (!descriptor.ok() || !ExchangeFiles(source, destination)) return std::nullopt;
+  return UpdateIdentity(expected, *descriptor);
+}
+
+// Returns FailedPrecondition if `destination` exists. Only on a file system that has neither
+// RENAME_NOREPLACE nor hard links are the check and the rename two steps.
+absl::Status RenameToAbsentPath(const fs::path& source, const fs::path& destination) {
+  if (RenameLocalFile(source, destination, /*overwrite=*/false).ok()) return absl::OkStatus();
+  if (FindFileIdentity(destination)) return MakeChangedError(destination);
+  return RenameLocalFile(source, destination, /*overwrite=*/true);
+}
+
+// Deletes `path`, and with `replacement` renames that file to `path`.
+absl::Status ReplaceExpectedFile(const fs::path& path, ExpectedFile expected,
+                                 const std::optional<fs::path>& replacement) {
+  fs::path displaced_path;
+  {
+    // NFS and FUSE keep a deleted file under another name while it is open.
+    ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenExpectedFile(path, expected));
+    ASSIGN_OR_RETURN(displaced_path, DisplaceFile(path, path));
+    expected = UpdateIdentity(expected, descriptor);
+  }
+  absl::Status status = CheckFileAt(displaced_path, expected, path);
+  if (status.ok() && replacement) status = RenameToAbsentPath(*replacement, path);
+  if (status.ok()) {
+    return unlink(displaced_path.c_str()) == 0
+               ? status
+               : MakeLocalError("cannot delete", displaced_path.string());
+  }
+  if (RenameToAbsentPath(displaced_path, path).ok()) return status;
+  return MakeUnrestoredError(status, displaced_path);
 }
 
 }  // namespace
+
+fs::path GetHiddenPath(const fs::path& path, uint64_t tag, std::string_view suffix) {
+  constexpr size_t kMaxStemBytes = 200;
+  const std::string name = path.filename();
+  size_t stem_bytes = std::min(name.size(), kMaxStemBytes);
+  // Some file systems refuse a name that ends within a UTF-8 character.
+  while (stem_bytes > 0 && (static_cast<uint8_t>(name[stem_bytes]) & 0xC0) == 0x80) --stem_bytes;
+  return path.parent_path() /
+         absl::StrFormat(".%s.%08x%s", name.substr(0, stem_bytes), tag, std::string(suffix));
+}
 
 absl::Status RenameLocalFile(const fs::path& source, const fs::path& destination, bool overwrite) {
   if (renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(),
@@ -53,32 +129,49 @@ absl::Status RenameLocalFile(const fs::path& source, const fs::path& destination
   return absl::OkStatus();
 }
 
-absl::Status RenameAfterCheck(const fs::path& source, const fs::path& destination,
-                              const std::optional<LocalFileIdentity>& expected) {
-  if (!FindFileIdentity(destination) &&
-      RenameLocalFile(source, destination, /*overwrite=*/false).ok()) {
-    return absl::OkStatus();
+absl::Status CheckExpectedFile(const fs::path& path, const ExpectedFile& expected) {
+  return CheckFileAt(path, expected, path);
+}
+
+absl::StatusOr<fs::path> DisplaceFile(const fs::path& path, const fs::path& final_path) {
+  std::random_device random;
+  fs::path displaced_path =
+      GetHiddenPath(final_path, uint64_t{random()} << 32 | random(), kDisplacedSuffix);
+  if (renameat(AT_FDCWD, path.c_str(), AT_FDCWD, displaced_path.c_str()) == 0) {
+    return displaced_path;
   }
-  const std::optional<LocalFileIdentity> current = FindFileIdentity(destination);
-  if (current && current != expected) return MakeReplacedError(destination);
-  return RenameLocalFile(source, destination, /*overwrite=*/true);
+  return MakeLocalError("cannot delete", path.string());
+}
+
+absl::Status DeleteExpectedFile(const fs::path& path, const ExpectedFile& expected) {
+  return ReplaceExpectedFile(path, expected, /*replacement=*/std::nullopt);
+}
+
+absl::Status RenameByDisplacement(const fs::path& source, const fs::path& destination,
+                                  const std::optional<ExpectedFile>& expected) {
+  if (expected) {
+    absl::Status status = ReplaceExpectedFile(destination, *expected, source);
+    if (!absl::IsNotFound(status)) return status;
+  }
+  return RenameToAbsentPath(source, destination);
 }
 
 absl::Status RenameByExchange(const fs::path& source, const fs::path& destination,
-                              const std::optional<LocalFileIdentity>& expected) {
+                              const std::optional<ExpectedFile>& expected) {
+  if (!expected) return RenameToAbsentPath(source, destination);
   std::optional<LocalFileIdentity> installed = FindFileIdentity(source);
-  std::optional<LocalFileIdentity> superseded = ExchangeAfterCheck(source, destination, expected);
-  if (!superseded) return RenameAfterCheck(source, destination, expected);
-  absl::Status status;
+  const std::optional<ExpectedFile> exchanged = ExchangeAfterCheck(source, destination, *expected);
+  if (!exchanged) return RenameByDisplacement(source, destination, expected);
+  absl::Status status = CheckFileAt(source, *exchanged, destination);
+  std::optional<LocalFileIdentity> superseded;
+  if (status.ok()) superseded = FindFileIdentity(source);
   // Any other displaced file is newer than the installed one. That also holds for a file that is
   // displaced by the restoration of an earlier one.
   for (std::optional<LocalFileIdentity> displaced = FindFileIdentity(source);
        displaced && displaced != superseded; displaced = FindFileIdentity(source)) {
-    status = MakeReplacedError(destination);
     if (!ExchangeFiles(source, destination)) {
       if (RenameLocalFile(source, destination, /*overwrite=*/false).ok()) return status;
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "%s; its file could not be restored from %s", status.message(), source.string()));
+      return MakeUnrestoredError(status, source);
     }
     superseded = std::exchange(installed, displaced);
   }

@@ -19,7 +19,7 @@ absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,
                                         const std::string& local_path,
                                         const DownloadOptions& options,
-                                        const std::optional<LocalFileIdentity>& replaced_file);
+                                        const std::optional<ExpectedFile>& replaced_file);
 
 // Returns true if the download of another file may use `name` in the same directory.
 bool IsPartialFileName(std::string_view name);

@@ -67,13 +67,14 @@ Task<absl::Status> FailWriter(std::shared_ptr<StreamWriter> writer, absl::Status
   co_return absl::OkStatus();
 }
 
-// Adds the condition that `target.path` keeps its present file, or stays absent. `target` must
-// outlive the call.
+// Adds the condition that `target.path` keeps its present file and content, or stays absent.
+// `target` must outlive the call.
 Task<absl::Status> ExpectPresentEntry(TransferExecutor& executor, PublishOptions& target) {
   const absl::StatusOr<FileInfo> file =
       co_await executor.StartOperation(executor.GetCore().GetFileInfo(target.path));
   if (!file.ok() && !absl::IsNotFound(file.status())) co_return file.status();
   target.expected_file_id = file.ok() ? file->file_id : 0;
+  if (file.ok() && !target.expected_version) target.expected_version = file->version;
   ExpectNoRemoval(file.status(), target);
   co_return absl::OkStatus();
 }

@@ -44,7 +44,7 @@ class UploadSource {
 // Creates the file `target` from `source`, which must outlive the call. Uploads of at least
 // TransferOptions::min_resumable_bytes that have the same target and the same nonempty
 // `source_identity` resume each other, and at most one of them publishes what they have staged.
-// The upload replaces only the file that `target` named when the upload began.
+// The upload replaces only the version that `target` named when the upload began.
 Task<absl::StatusOr<FileInfo>> UploadToNewFile(TransferContext context, UploadSource& source,
                                                PublishOptions target, std::string source_identity);
 

@@ -64,7 +64,8 @@ absl::Status PlanExecutor::PlanAndExecute(TreeTransferResult& result) {
                    direction_ == Direction::kUpload
                        ? PlanTransfer(local_tree_, stored_tree_, options_, ALLPERMS)
                        : PlanTransfer(stored_tree_, local_tree_, options_, ACCESSPERMS));
-  result.kept_newer_count = plan.kept_newer_paths.size();
+  result.kept_newer_count = plan.kept_files.size();
+  result.kept_files = plan.kept_files;
   if (options_.is_dry_run) ReportPlan(plan, options_);
   if (options_.is_dry_run || plan.copies.empty()) return CheckNoRestore();
 

@@ -13,7 +13,7 @@ namespace rackfs {
 namespace {
 
 OriginalEntry MakeOriginalEntry(const TreeEntry& entry) {
-  return {entry.file.file_id, entry.local_version};
+  return {entry.file.file_id, entry.file.version, entry.local_version};
 }
 
 class TransferPlanner final : public TreePairVisitor {
@@ -97,7 +97,7 @@ class TransferPlanner final : public TreePairVisitor {
     }
     if (const std::optional<TreeAction> action = SelectFileAction(pair);
         action == TreeAction::kKeepNewer) {
-      plan_.kept_newer_paths.push_back(pair.path);
+      plan_.kept_files.push_back({pair.path, pair.source->file.size, pair.destination->file.size});
     } else if (action) {
       AddCopy(pair, action);
     }
@@ -238,8 +238,8 @@ void ReportPlan(const TransferPlan& plan, const TreeTransferOptions& options) {
     if (copy.action) report_action(*copy.action, copy.path, copy.IsDirectory());
   }
   report_deletions(plan.late_deletions);
-  for (const std::string& path : plan.kept_newer_paths)
-    options.report_action(TreeAction::kKeepNewer, path);
+  for (const KeptFile& file : plan.kept_files)
+    options.report_action(TreeAction::kKeepNewer, file.path);
 }
 
 }  // namespace rackfs

@@ -15,8 +15,9 @@ namespace rackfs {
 // An entry that the destination had when the transfer was planned. No other one may be replaced or
 // deleted.
 struct OriginalEntry {
-  // Zero for a local entry.
+  // Both are zero for a local entry.
   uint64_t file_id = 0;
+  uint64_t version = 0;
   LocalFileVersion local_version;
 };
 
@@ -57,7 +58,7 @@ struct TransferPlan {
   // The directories of `copies`, each after its subdirectories. An existing root keeps its mode,
   // so its source has none.
   std::deque<PlannedDirectory> directories;
-  std::deque<std::string> kept_newer_paths;
+  std::vector<KeptFile> kept_files;
   uint64_t total_bytes = 0;
 };
 

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <vector>
 
@@ -23,28 +22,12 @@ namespace fs = std::filesystem;
 absl::Status SyncLocalEntry(const std::string& path, std::optional<mode_t> mode = std::nullopt,
                             std::optional<int64_t> time_unix_ns = std::nullopt) {
   ASSIGN_OR_RETURN(const FileDescriptor entry, OpenLocalFile(path, O_RDONLY));
-  const std::array<timespec, 2> times = {timespec{.tv_nsec = UTIME_OMIT},
-                                         FromUnixTimeNs(time_unix_ns.value_or(0))};
-  if ((time_unix_ns && futimens(entry.GetValue(), times.data()) != 0 &&
+  if ((time_unix_ns && futimens(entry.GetValue(), MakeLocalTimes(*time_unix_ns).data()) != 0 &&
        !IsAttributeRefusal(errno)) ||
       (mode && fchmod(entry.GetValue(), *mode) != 0 && !IsAttributeRefusal(errno))) {
     return MakeLocalError("cannot set the mode and time of", path);
   }
   return fsync(entry.GetValue()) == 0 ? absl::OkStatus() : MakeLocalError("cannot sync", path);
-}
-
-// Returns an error unless `path` names the entry of `original`, and for a file has its size and
-// modification time. The change time is ignored, because each removal of a hard link advances it.
-absl::Status CheckOriginalEntry(const std::string& path, const LocalFileVersion& original) {
-  ASSIGN_OR_RETURN(const LocalFileStatus current,
-                   GetLocalFileStatus(path, /*follows_symlink=*/false));
-  const bool is_modified =
-      current.version.size != original.size ||
-      current.version.modification_time_unix_ns != original.modification_time_unix_ns;
-  if (current.version.IsSameFile(original) && (S_ISDIR(current.mode) || !is_modified))
-    return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("another process has changed or replaced %s during the download", path));
 }
 
 class TreeDownload final : public PlanExecutor {
@@ -58,11 +41,14 @@ class TreeDownload final : public PlanExecutor {
     for (const PlannedCopy& copy : plan.copies) {
       if (copy.IsDirectory() && copy.original && copy.action != TreeAction::kRefuse) {
         RETURN_IF_ERROR(SetTemporaryMode(copy));
+      } else if (copy.original && copy.action != TreeAction::kSetMode && ReplacesFiles()) {
+        StartChangeDetection(GetLocalPath(copy.path));
       }
     }
     for (const auto* deletions : {&plan.early_deletions, &plan.late_deletions}) {
       for (const PlannedDeletion& deletion : *deletions) {
         if (deletion.is_directory) RETURN_IF_ERROR(AllowDeletionOfEntries(deletion));
+        StartChangeDetection(GetLocalPath(deletion.path));
       }
     }
     return absl::OkStatus();
@@ -93,9 +79,10 @@ class TreeDownload final : public PlanExecutor {
 
   absl::Status DeleteEntry(const PlannedDeletion& deletion) override {
     const std::string path = GetLocalPath(deletion.path);
-    absl::Status status = CheckOriginalEntry(path, deletion.original.local_version);
-    if (status.ok() &&
-        unlinkat(AT_FDCWD, path.c_str(), deletion.is_directory ? AT_REMOVEDIR : 0) != 0) {
+    const ExpectedFile expected = {deletion.original.local_version, GetOptions().overwrite};
+    absl::Status status = deletion.is_directory ? CheckExpectedFile(path, expected)
+                                                : DeleteExpectedFile(path, expected);
+    if (status.ok() && deletion.is_directory && rmdir(path.c_str()) != 0) {
       status = MakeLocalError("cannot delete", path);
     }
     return absl::IsNotFound(status) ? absl::OkStatus() : status;
@@ -142,7 +129,8 @@ class TreeDownload final : public PlanExecutor {
   absl::Status DownloadFile(const PlannedCopy& copy) const {
     const std::string local_path = GetLocalPath(copy.path);
     if (copy.action == TreeAction::kSetMode && copy.original && copy.mode) {
-      RETURN_IF_ERROR(CheckOriginalEntry(local_path, copy.original->local_version));
+      RETURN_IF_ERROR(CheckExpectedFile(
+          local_path, {copy.original->local_version, /*allows_open_writers=*/true}));
       return SetMode(copy.path, *copy.mode & ACCESSPERMS);
     }
     const auto current = GetLocalFileStatus(local_path, /*follows_symlink=*/false);
@@ -150,14 +138,11 @@ class TreeDownload final : public PlanExecutor {
     if (ReplacesFiles() && current.ok() && current->link_count == 1 && IsCompleteCopy(copy)) {
       return SyncLocalEntry(local_path);
     }
-    std::optional<LocalFileIdentity> replaced_file;
-    if (current.ok() && copy.original &&
-        current->version.IsSameFile(copy.original->local_version)) {
-      replaced_file = current->version.identity;
-      // A file that was written since the listing is now the newer one.
-      if (GetOptions().update && !GetOptions().overwrite) {
-        RETURN_IF_ERROR(CheckOriginalEntry(local_path, copy.original->local_version));
-      }
+    std::optional<ExpectedFile> replaced_file;
+    if (current.ok() && copy.original && ReplacesFiles()) {
+      replaced_file = {copy.original->local_version, GetOptions().overwrite};
+      RETURN_IF_ERROR(CheckExpectedFile(local_path, *replaced_file));
+      replaced_file->version.identity = current->version.identity;
     }
     const DownloadOptions options = {
         .overwrite = ReplacesFiles(), .transfer = MakeFileOptions(), .sync_directory = false};

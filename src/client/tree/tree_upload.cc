@@ -72,7 +72,8 @@ class TreeUpload final : public PlanExecutor {
   }
 
   absl::Status DeleteEntry(const PlannedDeletion& deletion) override {
-    const RemoveOptions options = {.expected_file_id = deletion.original.file_id};
+    RemoveOptions options = {.expected_file_id = deletion.original.file_id};
+    if (!deletion.is_directory) options.expected_version = deletion.original.version;
     const absl::Status status = GetClient().Remove(GetStoredPath(deletion.path), options).Get();
     return absl::IsNotFound(status) ? absl::OkStatus() : status;
   }
@@ -164,13 +165,16 @@ class TreeUpload final : public PlanExecutor {
     return GetClient().WriteFile(target, {}).Get().status();
   }
 
-  // The result requires that the path names its original file, or nothing if it had none.
+  // The result requires that the path names its original version, or nothing if it had none.
   absl::StatusOr<PublishOptions> MakeTarget(const PlannedCopy& copy) const {
     PublishOptions target = {
         .path = GetStoredPath(copy.path), .overwrite = ReplacesFiles(), .create_parents = true};
     if (!target.overwrite) return target;
     target.expected_file_id = copy.original ? copy.original->file_id : 0;
-    if (copy.original) return target;
+    if (copy.original) {
+      target.expected_version = copy.original->version;
+      return target;
+    }
     const absl::Status status = GetClient().GetFileInfo(target.path).Get().status();
     if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
     ExpectNoRemoval(status, target);
