@@ -50,7 +50,7 @@ void SafetyCensus::CatchUp() { RunOperations(kOperationsPerStep * kStepsPerSlice
 
 void SafetyCensus::ExamineDisk(DiskIndex disk) {
   const DiskView& view = context_.GetCatalog().GetDisk(disk);
-  const DiskState state = {.domains = {view.server, view.rack, view.GetDomain().GetZoneKey()},
+  const DiskState state = {.domains = {view.GetHost(), view.rack, view.GetDomain().GetZoneKey()},
                            .is_healthy = view.condition == DiskCondition::kHealthy,
                            .is_dead = view.condition >= DiskCondition::kDead};
   if (disk >= disks_.size()) disks_.resize(disk + 1);
