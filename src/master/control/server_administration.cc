@@ -92,16 +92,27 @@ absl::Status CheckRemainingRacks(const ServerTable& servers,
       racks.size(), kStandardRedundancy.GetCopyCount()));
 }
 
-// Fails if a cold stripe fits the cluster only with `disks`. The arguments must outlive the call.
+// Fails if a cold stripe fits the cluster only with `disks` or with dead servers. The arguments
+// must outlive the call.
 Task<absl::Status> CheckColdStripesFit(LeaderContext& context,
                                        const absl::btree_set<DiskIndex>& disks,
                                        const std::string& target) {
   if (context.GetState().GetStripes().GetCommittedColdCount() == 0) co_return absl::OkStatus();
-  const ColdTopology before(context.GetCatalog());
-  const ColdTopology after(context.GetCatalog(), [&](DiskIndex disk) {
-    // A drain only acknowledges the loss of a dead disk.
-    return disks.contains(disk) && context.GetServers().IsDiskAvailable(disk);
-  });
+  const DiskCatalog& catalog = context.GetCatalog();
+  // A drain only acknowledges the loss of disks that do not work.
+  if (std::ranges::none_of(disks, [&](DiskIndex disk) {
+        return disk < catalog.GetDiskCount() &&
+               (catalog.GetDisk(disk).IsInService() || catalog.GetDisk(disk).is_reconciling);
+      })) {
+    co_return absl::OkStatus();
+  }
+  const auto is_dead = [&](DiskIndex disk) { return !context.GetServers().IsDiskAvailable(disk); };
+  const ColdTopology after(catalog,
+                           [&](DiskIndex disk) { return is_dead(disk) || disks.contains(disk); });
+  if (after.GetServerCount() == ColdTopology(catalog, is_dead).GetServerCount())
+    co_return absl::OkStatus();
+  // Stripes that do not even fit with the dead servers are being replaced.
+  const ColdTopology before(catalog);
   size_t stripe_count = 0;
   for (size_t index = 0; index < context.GetState().GetStripes().GetShards().GetPageCount();
        ++index) {

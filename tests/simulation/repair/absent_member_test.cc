@@ -143,5 +143,33 @@ TEST_F(AbsentMemberTest, DamagedBlockOfAStripeWithoutMarginHidesNoOtherBlock) {
   }
 }
 
+TEST_F(AbsentMemberTest, ZoneThatIsDownCanBeDrainedAlthoughItsStripesFitNowhereElse) {
+  options_.rack_count = 9;
+  options_.zone_count = 3;
+  StartCluster(8);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForConversion());
+  EXPECT_TRUE(absl::IsFailedPrecondition(Drain("zone2").status()));
+  Nodes nodes = SelectNodes();
+  std::erase_if(nodes, [](const ServerNode* node) { return node->zone != "zone2"; });
+  CutPower(nodes);
+  GetWorld().RunFor(20s);
+
+  ASSERT_OK(Drain("zone2"));
+
+  EXPECT_TRUE(WaitForRepair(nodes.size()));
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, DrainCountsNoDeadServerAsAPosition) {
+  StartColdCluster();
+  CutPower(SelectNodes("chunkserver9-"));
+  ASSERT_TRUE(WaitForRepair(3));
+
+  EXPECT_TRUE(absl::IsFailedPrecondition(Drain(SimulatedCluster::GetRackName(8)).status()));
+  // Its rack has two other servers.
+  EXPECT_OK(Drain("chunkserver8-0"));
+}
+
 }  // namespace
 }  // namespace rackfs
