@@ -52,5 +52,44 @@ TEST_F(ZoneOutageTest, ShortLossOfAllHeartbeatsPostponesNoDeath) {
   EXPECT_TRUE(WaitForRepair(1));
 }
 
+// Without its largest rack, the last zone still has over a quarter of the servers.
+class LargeZoneTest : public ZoneOutageTest {
+ protected:
+  void StartAndLoseZone() {
+    options_.rack_count = 15;
+    options_.zone_count = 3;
+    options_.master.control.dead_timeout = 10s;
+    StartCluster(12);
+    lost_nodes_ = SelectNodes();
+    std::erase_if(lost_nodes_, [](const ServerNode* node) { return node->zone != "zone2"; });
+    CutPower(lost_nodes_);
+    GetWorld().RunFor(20s);
+  }
+
+  Nodes lost_nodes_;
+};
+
+TEST_F(LargeZoneTest, DrainOfAZoneThatIsDownIsNoMassSilence) {
+  StartAndLoseZone();
+  ASSERT_OK(Drain("zone2"));
+  GetWorld().RunFor(1s);
+  EXPECT_FALSE(FetchStatus().repair().is_held());
+  EXPECT_TRUE(WaitForRepair(lost_nodes_.size()));
+}
+
+TEST_F(LargeZoneTest, EarlierDeathsPostponeNoRepairAfterAPowerCut) {
+  options_.master.control.zone_timeout = 1min;
+  options_.master.control.mass_silence_hold = 3min;
+  StartAndLoseZone();
+  GetWorld().RunFor(3min);
+  ASSERT_TRUE(WaitForRepair(lost_nodes_.size()));
+
+  CutPower(SelectNodes("chunkserver0-"));
+  CutPower(SelectNodes("master"));
+  StartNodes(SelectNodes("master"));
+
+  EXPECT_TRUE(WaitForRepair(lost_nodes_.size() + 1));
+}
+
 }  // namespace
 }  // namespace rackfs

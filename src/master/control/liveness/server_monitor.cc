@@ -451,18 +451,32 @@ void ServerMonitor::UpdateZoneOutages() {
                absl::StrJoin(down_zones_, ", "));
 }
 
+bool ServerMonitor::WasDeadBeforeSilence(ServerIndex server_index) const {
+  const ServerRecord& server = context_.GetServers().GetServer(server_index);
+  if (!server.is_dead || context_.liveness.GetHeartbeat(server_index) != nullptr) return false;
+  const Duration silence = context_.liveness.GetLocalSilence(server_index);
+  return std::ranges::all_of(server.disks, [&](DiskIndex disk) {
+    const TimePoint now = context_.GetTime();
+    const TimePoint death_time =
+        disk < disk_times_.size() ? disk_times_[disk].dead_since.value_or(now) : now;
+    return silence - (now - death_time) < context_.settings.dead_timeout * 3 / 4;
+  });
+}
+
 void ServerMonitor::UpdateRepairHold() {
   const ControlSettings& settings = context_.settings;
   size_t silent_count = 0;
+  // The hold follows from the silences alone, so a new leader continues it.
+  const auto is_silent = [&](ServerIndex index) {
+    const Duration silence = context_.liveness.GetLocalSilence(index);
+    const bool result = silence >= settings.GetSuspectTimeout() && !IsInZoneOutage(index) &&
+                        silence <= settings.dead_timeout + settings.mass_silence_hold;
+    silent_count += result ? 1 : 0;
+    return result;
+  };
   const bool is_held =
-      IsMassFault(context_.GetServers(), settings.mass_silence_fraction, [&](ServerIndex index) {
-        // The hold follows from the silences alone, so a new leader continues it.
-        const Duration silence = context_.liveness.GetLocalSilence(index);
-        const bool is_silent = silence >= settings.GetSuspectTimeout() && !IsInZoneOutage(index) &&
-                               silence <= settings.dead_timeout + settings.mass_silence_hold;
-        silent_count += is_silent ? 1 : 0;
-        return is_silent;
-      });
+      IsMassFault(context_.GetServers(), settings.mass_silence_fraction, is_silent,
+                  [this](ServerIndex index) { return WasDeadBeforeSilence(index); });
   if (std::exchange(is_repair_held_, is_held) != is_held) {
     spdlog::warn("restriction of repair to last replicas {}: silent_servers={}",
                  is_held ? "starts" : "ends", silent_count);

@@ -114,6 +114,9 @@ class ServerMonitor {
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
   void UpdateZoneOutages();
+  // True if the server was dead before its silence could cause that. A restart of all masters
+  // restarts every silence.
+  bool WasDeadBeforeSilence(ServerIndex server_index) const;
   void UpdateRepairHold();
   void UpdateUnreliableDrain();
   void UpdateTraffic();

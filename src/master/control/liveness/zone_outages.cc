@@ -4,12 +4,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include "master/control/liveness/mass_fault.h"
+
 namespace rackfs {
 
 bool CountsForZone(const ServerTable& servers, const ServerRecord& server) {
-  return !server.zone.empty() && !server.is_dead &&
-         !std::ranges::all_of(server.disks,
-                              [&](DiskIndex disk) { return servers.GetDisk(disk).is_draining; });
+  return !server.zone.empty() && !server.is_dead && HasUndrainedDisk(servers, server);
 }
 
 std::vector<std::string> ListDownZones(const ServerTable& servers,
