@@ -65,7 +65,9 @@ void RepairBackoffs::RecordFailure(ChunkId chunk_id, proto::ReplicaOutcome outco
       backoff.delays.AdvanceDelay(kMinBackoff, is_unreadable ? kMaxUnreadableBackoff : kMaxBackoff);
   backoff_timers_.erase({backoff.end_time, chunk_id});
   backoff.end_time = context_.GetTime() + delay;
-  backoff.disks = ListChunkDisks(chunk_id);
+  if (task.destination)
+    backoff.failed_destinations[*task.destination] = GetRegistrationIndex(*task.destination);
+  backoff.disks = ListChunkDisks(chunk_id, backoff);
   backoff_timers_.emplace(backoff.end_time, chunk_id);
 }
 
@@ -73,7 +75,7 @@ bool RepairBackoffs::ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ig
   const auto entry = backoffs_.find(chunk_id);
   if (entry == backoffs_.end()) return false;
   Backoff& backoff = entry->second;
-  ChunkDisks disks = ListChunkDisks(chunk_id);
+  ChunkDisks disks = ListChunkDisks(chunk_id, backoff);
   if (ignored_disk) {
     disks.EraseDisk(*ignored_disk);
     backoff.disks.EraseDisk(*ignored_disk);
@@ -85,14 +87,17 @@ bool RepairBackoffs::ReviseBackoff(ChunkId chunk_id, std::optional<DiskIndex> ig
   backoff_timers_.erase({backoff.end_time, chunk_id});
   backoff = {.history = has_new_source ? backoff.history.GetPersistentFields() : backoff.history,
              .end_time = TimePoint::min(),
-             .disks = std::move(disks)};
+             .disks = std::move(disks),
+             .failed_destinations = std::move(backoff.failed_destinations)};
   return has_new_source;
 }
 
 void RepairBackoffs::ResetBackoff(ChunkId chunk_id) {
   Backoff& backoff = backoffs_.at(chunk_id);
   backoff_timers_.erase({backoff.end_time, chunk_id});
-  backoff = {.history = backoff.history.GetPersistentFields(), .end_time = TimePoint::min()};
+  backoff = {.history = backoff.history.GetPersistentFields(),
+             .end_time = TimePoint::min(),
+             .failed_destinations = std::move(backoff.failed_destinations)};
 }
 
 void RepairBackoffs::ForgetBackoff(ChunkId chunk_id) {
@@ -114,12 +119,16 @@ DiskList RepairBackoffs::FindFullHolders(ChunkId chunk_id) const {
   return other_racks.empty() ? DiskList() : disks;
 }
 
-RepairBackoffs::ChunkDisks RepairBackoffs::ListChunkDisks(ChunkId chunk_id) const {
+LogIndex RepairBackoffs::GetRegistrationIndex(DiskIndex disk) const {
+  return context_.GetServers().GetServerOfDisk(disk).registration_log_index;
+}
+
+RepairBackoffs::ChunkDisks RepairBackoffs::ListChunkDisks(ChunkId chunk_id,
+                                                          const Backoff& backoff) const {
   ChunkDisks disks;
   const auto add_if_readable = [&](DiskIndex disk) {
     if (!assessed_disks_[disk].IsReadable()) return;
-    disks.readable_disks.emplace_back(
-        disk, context_.GetServers().GetServerOfDisk(disk).registration_log_index);
+    disks.readable_disks.emplace_back(disk, GetRegistrationIndex(disk));
   };
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     const DiskIndex disk = replica.disk_index;
@@ -127,7 +136,11 @@ RepairBackoffs::ChunkDisks RepairBackoffs::ListChunkDisks(ChunkId chunk_id) cons
     if (assessed_disks_[disk].IsMember()) disks.member_disks.push_back(disk);
   }
   for (const DiskIndex disk : context_.GetState().FindUnlistedReplicas(chunk_id)) {
-    add_if_readable(disk);
+    const auto failure = backoff.failed_destinations.find(disk);
+    if (failure == backoff.failed_destinations.end() ||
+        failure->second != GetRegistrationIndex(disk)) {
+      add_if_readable(disk);
+    }
   }
   return disks;
 }

@@ -63,11 +63,15 @@ class RepairBackoffs {
     TimePoint end_time;
     // As of the failure. A change ends the backoff.
     ChunkDisks disks;
+    // A failed copy leaves a pending deletion but no file, so these are no new sources. Each has
+    // the log index of its server's registration.
+    absl::btree_map<DiskIndex, LogIndex> failed_destinations;
   };
 
   // See RepairHistory::full_holders.
   DiskList FindFullHolders(ChunkId chunk_id) const;
-  ChunkDisks ListChunkDisks(ChunkId chunk_id) const;
+  ChunkDisks ListChunkDisks(ChunkId chunk_id, const Backoff& backoff) const;
+  LogIndex GetRegistrationIndex(DiskIndex disk) const;
 
   const LeaderContext& context_;
   const std::vector<DiskView>& assessed_disks_;
