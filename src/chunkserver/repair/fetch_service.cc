@@ -78,7 +78,8 @@ uint64_t FindUnreadableEnd(const DuplicateSet::Files& files, uint64_t offset) {
 
 // A repair must not wait for a failed disk to recover.
 absl::Status ConvertReadError(const ServedDisk& disk, absl::Status error) {
-  if (disk.monitor.HasFailed() && (absl::IsUnavailable(error) || absl::IsInternal(error))) {
+  if (disk.monitor.HasFailed() && GetReason(error) != ErrorReason::kOverloaded &&
+      (absl::IsUnavailable(error) || absl::IsInternal(error))) {
     return absl::DataLossError(error.message());
   }
   return error;

@@ -50,6 +50,14 @@ bool IsUsableSource(const DiskCatalog& catalog, const RepairRequest& request, Di
          (catalog.GetDisk(source).IsReadable() && std::ranges::none_of(request.sources, is_fast));
 }
 
+// Less is more urgent.
+using Urgency = std::pair<RepairPriority, bool>;
+
+// A failed disk is a source only of chunks without a good replica, and may soon be unreadable.
+Urgency GetUrgency(const DiskCatalog& catalog, RepairPriority priority, DiskIndex source) {
+  return {priority, !catalog.GetDisk(source).is_source_only};
+}
+
 DiskList GetTaskSources(const RepairRequest& request, DiskIndex source) {
   if (!request.needs_all_sources) return {source};
   DiskList sources = request.sources;
@@ -96,9 +104,9 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   remaining_sources_.clear();
 
   remaining_seconds_ = 0;
-  std::vector<std::tuple<RepairPriority, double, RackIndex>> ranking;
+  std::vector<std::tuple<Urgency, double, RackIndex>> ranking;
   for (const auto& [rack, disks] : queue_.GetSourcesByRack()) {
-    RepairPriority priority = RepairPriority::kLostChunk;
+    Urgency urgency = {RepairPriority::kLostChunk, true};
     double rack_seconds = 0;
     for (const DiskIndex disk : disks) {
       const RepairQueue::Source& source = queue_.GetSource(disk);
@@ -108,15 +116,15 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
       const double fraction = GetRateFraction(source_priority);
       rack_seconds =
           std::max(rack_seconds, std::ranges::max(seconds) / (fraction > 0 ? fraction : 1));
-      priority = std::min(priority, source_priority);
+      urgency = std::min(urgency, GetUrgency(catalog_, source_priority, disk));
     }
     remaining_seconds_ = std::max(remaining_seconds_, rack_seconds);
-    ranking.emplace_back(priority, -rack_seconds, rack);
+    ranking.emplace_back(urgency, -rack_seconds, rack);
   }
   std::ranges::sort(ranking);
   std::vector<RackIndex> racks;
   racks.reserve(ranking.size());
-  for (const auto& [priority, negated_seconds, rack] : ranking) racks.push_back(rack);
+  for (const auto& [urgency, negated_seconds, rack] : ranking) racks.push_back(rack);
   return racks;
 }
 
@@ -186,11 +194,12 @@ std::vector<DiskIndex> RepairScheduler::ListSources(RackIndex rack) const {
   if (entry == queue_.GetSourcesByRack().end()) return {};
   std::vector<DiskIndex> sources(entry->second.begin(), entry->second.end());
   if (sources.size() <= kMaxComparedSourceCount) return sources;
-  std::vector<std::tuple<RepairPriority, double, DiskIndex>> ranking;
+  std::vector<std::tuple<Urgency, double, DiskIndex>> ranking;
   ranking.reserve(sources.size());
   for (const DiskIndex disk : sources) {
-    ranking.emplace_back(queue_.GetSource(disk).groups.begin()->first.first, -GetBacklogScore(disk),
-                         disk);
+    ranking.emplace_back(
+        GetUrgency(catalog_, queue_.GetSource(disk).groups.begin()->first.first, disk),
+        -GetBacklogScore(disk), disk);
   }
   std::ranges::sort(ranking, std::greater());
   std::ranges::copy(ranking | std::views::elements<2>, sources.begin());
@@ -290,10 +299,10 @@ bool RepairScheduler::ConsiderTask(Candidate candidate, Candidate& best) const {
     candidate.score -= kUsedSpaceWeight * remaining_seconds_ *
                        catalog_.GetDisk(*candidate.destination).GetUsedFraction();
   }
-  if (best.group == nullptr || request.priority < best.group->request->priority ||
-      candidate.score > best.score) {
-    best = candidate;
-  }
+  const auto get_rank = [&](const Candidate& task) {
+    return std::pair(GetUrgency(catalog_, task.group->request->priority, task.source), -task.score);
+  };
+  if (best.group == nullptr || get_rank(candidate) < get_rank(best)) best = candidate;
   return true;
 }
 

@@ -55,6 +55,25 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST_F(RepairSchedulerTest, ServesAFailedDiskBeforeOtherLastReplicas) {
+  for (const RackIndex rack : {0, 1}) {
+    catalog_.PutDisk(1, {.rack = rack,
+                         .server = 1,
+                         .condition = DiskCondition::kDead,
+                         .is_reachable = false,
+                         .is_source_only = true});
+    RepairRequest request = {.priority = RepairPriority::kLastReplica, .preferred_destination = 4};
+    for (const ChunkId chunk_id : {1, 2, 3}) {
+      request.sources = {chunk_id == 3 ? 1U : 0U};
+      queue_.PutChunk(chunk_id, kChunkBytes, request);
+    }
+    const std::vector<RepairTask> tasks = RunPass();
+    ASSERT_THAT(tasks, SizeIs(1));
+    EXPECT_THAT(tasks[0].chunk_ids, ElementsAre(3));
+    budget_.GetPlannedRates().ReleaseRate(tasks[0].resources, tasks[0].bytes_per_second);
+  }
+}
+
 TEST(LargeRepairSchedulerTest, TaskCountGrowsWithTheDiskCount) {
   constexpr DiskIndex kDiskCount = 24'000;
   ClusterModel model({.rack_sizes = std::vector<size_t>(400, kDiskCount / 400),
