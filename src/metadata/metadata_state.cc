@@ -79,6 +79,20 @@ std::string EncodeResult(const absl::Status& status, LogIndex log_index) {
   return result.SerializeAsString();
 }
 
+// Extends the retention time of `file` to the end of the read-only snapshots that contain it.
+void AddSnapshotRetention(const Tables& tables, proto::FileInfo& file) {
+  const auto file_slot = tables.inodes.FindInode(file.file_id());
+  if (!file_slot) return;
+  const auto& trees = tables.teams[tables.inodes.LocateInode(*file_slot).team_id].read_only_trees;
+  if (trees.empty()) return;
+  for (auto slot = *file_slot; slot != metadata::kRootSlot; slot = tables.inodes[slot].parent) {
+    const auto tree = trees.find(tables.inodes.GetFileId(slot));
+    if (tree == trees.end()) continue;
+    file.set_retain_until_unix_ms(
+        std::max(file.retain_until_unix_ms(), tree->second.end_time_unix_ms));
+  }
+}
+
 }  // namespace
 
 MetadataState::MetadataState() : tables_(std::make_unique<Tables>()) {
@@ -161,11 +175,13 @@ absl::Status MetadataState::AnswerQuery(const Principal& principal,
   const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
   RETURN_IF_ERROR(metadata::AnswerQuery(
       *tables_, caller, tables_->teams.GetKeyOptions(principal).path(), request, response));
-  if (request.get_file_info().requires_write_access() &&
-      !HasWriteAccess(principal, response.file().file_id())) {
+  if (!request.get_file_info().requires_write_access()) return absl::OkStatus();
+  if (!HasWriteAccess(principal, response.file().file_id())) {
     return absl::PermissionDeniedError(absl::StrFormat(
         "permission denied: the key has no write access: file_id=%d", response.file().file_id()));
   }
+  // A query has no clock, so the client decides whether the retention has ended.
+  if (!response.file().is_directory()) AddSnapshotRetention(*tables_, *response.mutable_file());
   return absl::OkStatus();
 }
 

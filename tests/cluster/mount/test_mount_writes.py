@@ -52,6 +52,17 @@ def test_open_for_writing_fails_under_a_retention_lock(shared_cluster, directory
     assert (mount / "log").read_bytes() == b"line\n"
 
 
+@pytest.mark.parametrize("flags", [os.O_APPEND, os.O_APPEND | os.O_CREAT], ids=["open", "create"])
+def test_open_for_writing_fails_in_a_read_only_snapshot(shared_cluster, directory, mount, flags):
+    (mount / "live/logs").mkdir(parents=True)
+    (mount / "live/logs/log").write_bytes(b"line\n")
+    shared_cluster.run_command("snapshot", "--read-only", "--expires=1h", f"{directory}/live",
+                               f"{directory}/copy")
+    assert get_errno(os.open, mount / "copy/logs/log", os.O_WRONLY | flags) == errno.EPERM
+    assert (mount / "copy/logs/log").read_bytes() == b"line\n"
+    (mount / "live/logs/log").write_bytes(b"writable")
+
+
 @pytest.mark.root
 def test_write_without_append_uses_its_offset(mount):
     (mount / "file").write_bytes(b"header,body")
