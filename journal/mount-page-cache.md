@@ -104,3 +104,28 @@ start would make an immediate unmount fail with `EBUSY`. Linux 6.18.44 lacks the
 probe, which selects the same function in the kernel, the mount served mappings.
 
 The cost is that git, programs and overlayfs's copy-up need the option on such kernels. `mmap` itself sends no request, so the refusal is `SIGBUS`, and only the mount's log names the option.
+
+## Mappings by default again
+
+That refusal [killed ordinary programs](bugs/0.4.0-mount-3-mappings-get-sigbus.md), so it was removed, with its probe.
+
+Passthrough to a second mount was again not built. The mount cannot know at `open` whether a mapping will follow, so every `open` would register a backing file. The second inode would need its own
+sizes and recalls. Mounts without `CAP_SYS_ADMIN` would still need the design below, so it would only add a mechanism.
+
+Instead, the states with a wrong page were closed one at a time:
+
+| State | Change | Test in `test_mount_sendfile.py` |
+|---|---|---|
+| A pending read keeps the last page in the cache, and the extension begins after 150 ms | A notification drops only that page, and the extension waits for it without a timer. A READ for the page also proves its absence | `sendfile_returns_no_zeros_during_a_lapse[disconnected]` |
+| The same on a stopped mount | The watchdog drops the last pages of all files before any others | `...[stopped]` |
+| The last page is read while the size is extended | The read suspends the extension, and replies once a probe has seen the exact size. Without a path it fails | `last_page_is_not_read_under_an_extended_size`, `unreachable_mount_sends_no_zeros` |
+| A pending read keeps all later pages in the cache during an expiry | Notifications for the ranges between pending reads | `expiry_drops_the_pages_after_a_pending_read` |
+| No path leads to the mount, so no probe drops pages | A notification after the failed probe | `unreachable_mount_sends_no_old_page` |
+
+Holding the last page's read until the delegation has returned was rejected: the recall that precedes the return waits for that locked page.
+
+Notifications had been avoided because a thread that waits in one keeps the device open after `SIGKILL`. These threads hold only the watchdog's clone and the write end of a pipe, and the watchdog fails requests until
+that pipe is closed. They also avoid the ranges of known reads.
+
+Three cases remain. A caller that is preempted between taking the last page and reading the size can get zeros. If the mount and its watchdog are both frozen, nothing drops pages. The watchdog of a stopped mount cannot see pending reads, so one of
+them delays the removal of later pages, except last ones, and the watchdog still extends sizes after a fixed 100 ms.

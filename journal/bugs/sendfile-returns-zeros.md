@@ -17,4 +17,4 @@ of 3,420 appends instead of 10 of 3,773, and with another mount alone for none o
 
 **What remains.** The cause of that one was not established. The kernel takes a reference to the page before it reads the size, so no order of the mount's messages protects a thread that is delayed in between.
 During a lapse, the page can stay behind one that is being read, or be read again before the delegation has returned. Failing that read gives `SIGBUS`, and without the extension there is a false end of file.
-**Final fix.** By default the mount [caches no pages](../mount-page-cache.md#no-page-cache-by-default) on such kernels, so this remains only with `--allow-mmap`. Tests: `test_mount_without_page_cache.py`.
+**Later.** Release 0.4.0 [cached no pages by default](../mount-page-cache.md#no-page-cache-by-default), which [was withdrawn](0.4.0-mount-3-mappings-get-sigbus.md).

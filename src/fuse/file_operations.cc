@@ -207,18 +207,16 @@ void FileSystem::OpenNode(fuse_req_t request, fuse_ino_t inode, const fuse_file_
 
 absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t size, off_t offset,
                                   fuse_file_info* file) {
-  // Only the probe of kSpliceProbeNodeId reads.
-  if (file->fh == kProbeHandleId) {
-    fuse_reply_buf(request, "", /*size=*/1);
-    return absl::OkStatus();
-  }
-  // Only a read into the page cache has no lock owner.
-  if (file->lock_owner == 0) RETURN_IF_ERROR(page_cache_policy_.CheckPageRead(kWriteSizeTimeout));
   Descriptor& descriptor = descriptors_.GetHandle(*file);
-  const auto pending_read =
-      file->lock_owner == 0
-          ? pending_page_reads_.AddRead(GetRequestId(), file->fh, fuse_req_ctx(request)->pid)
-          : nullptr;
+  std::optional<PageRead> page_read;
+  // Only a read into the page cache has no lock owner.
+  if (file->lock_owner == 0) {
+    page_read = {.request = pending_page_reads_.AddRead({GetRequestId(), file->fh,
+                                                         fuse_req_ctx(request)->pid, inode,
+                                                         static_cast<uint64_t>(offset), size}),
+                 .extension_sequence = sizes_.GetExtensionSequence(descriptor.file->file_id)};
+    sizes_.RecordPageRead(descriptor.file->file_id, inode, offset, size);
+  }
   // Some kernels use the page cache for sendfile() and splice() despite direct I/O, and never
   // revalidate it. EINVAL selects the caller's read().
   if (file->lock_owner == 0 && !VerifyMapping(descriptor, inode, fuse_req_ctx(request)->pid)) {
@@ -240,12 +238,8 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   const std::shared_ptr<ReadDelegation>& delegation = descriptor.file->delegation;
   const std::optional<ContentState> state = delegation->GetCurrentState();
-  std::optional<PageRead> page_read;
-  if (file->lock_owner == 0) {
-    page_read = {inode, static_cast<uint64_t>(offset), size,
-                 state ? state->version : sizes_.GetVersion(descriptor.file->file_id),
-                 pending_read};
-  }
+  if (page_read)
+    page_read->version = state ? state->version : sizes_.GetVersion(descriptor.file->file_id);
   std::optional<std::vector<Buffer>> parts = std::vector<Buffer>();
   if (!state || static_cast<uint64_t>(offset) < state->size) {
     std::optional<Buffer> prefetched_range;
@@ -297,27 +291,59 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   return absl::OkStatus();
 }
 
-// A short read of pages lowers the kernel's size, and so would end an extension.
 void FileSystem::ReplyToPageRead(fuse_req_t request, PageRead read, std::vector<Buffer> parts) {
-  const uint64_t file_id = nodes_.GetFileId(read.inode);
-  size_t missing_bytes = read.size;
+  const PendingPageReads::Read& range = *read.request;
+  const uint64_t file_id = nodes_.GetFileId(range.node_id);
+  uint64_t missing_bytes = range.length;
   for (const Buffer& part : parts) missing_bytes -= part.size();
-  const uint64_t end_offset = read.offset + read.size - missing_bytes;
-  if (missing_bytes > 0 && !sizes_.RecordPageEnd(file_id, read.inode, end_offset, read.version)) {
-    read.version = sizes_.GetVersion(file_id);
-    replies_.AddReply(
-        request, client_.ReadFile(FileReference::FromId(file_id), {read.offset, read.size}),
-        [=, this](Buffer data) { ReplyToPageRead(request, read, {std::move(data)}); });
+  if (missing_bytes == 0) {
+    ReplyWithData(request, std::move(parts));
     return;
   }
-  const bool is_extended = missing_bytes > 0 && sizes_.PreserveExtension(file_id, read.inode);
-  if (missing_bytes > 0 && !is_extended) sizes_.RecordKernelSize(read.inode, end_offset);
-  // The kernel would keep a page after the end as zeros. After an error it reads single pages.
-  if (is_extended && std::cmp_greater_equal(missing_bytes, getpagesize())) {
-    ReplyWithError(request, absl::OutOfRangeError("a page is after the end of the file"));
-  } else {
-    ReplyWithData(request, std::move(parts));
+  const uint64_t end_offset = range.offset + range.length - missing_bytes;
+  // A short read lowers the size itself, unless the size has changed since its request. That must
+  // suffice where no probe can verify it.
+  const bool may_be_extended =
+      probe_.IsMountReachable() || read.extension_sequence != sizes_.GetExtensionSequence(file_id);
+  switch (sizes_.RecordPageEnd(file_id, range.node_id, end_offset, read.version, may_be_extended)) {
+    case PageEndResult::kRecorded:
+      sizes_.RecordKernelSize(range.node_id, end_offset);
+      ReplyWithData(request, std::move(parts));
+      return;
+    case PageEndResult::kOutdated:
+      read.version = sizes_.GetVersion(file_id);
+      replies_.AddReply(
+          request, client_.ReadFile(FileReference::FromId(file_id), {range.offset, range.length}),
+          [=, this](Buffer data) { ReplyToPageRead(request, read, {std::move(data)}); });
+      return;
+    case PageEndResult::kExtended:
+      // The kernel would keep a page after the end as zeros. After an error it reads single pages.
+      if (std::cmp_greater_equal(missing_bytes, getpagesize())) {
+        ReplyWithError(request, absl::InvalidArgumentError("a page is after the end of the file"));
+      } else {
+        ReplyWithExactSize(request, std::move(read), std::move(parts));
+      }
   }
+}
+
+void FileSystem::ReplyWithExactSize(fuse_req_t request, PageRead read, std::vector<Buffer> parts) {
+  const fuse_ino_t inode = read.request->node_id;
+  const uint64_t file_id = nodes_.GetFileId(inode);
+  read.suspension = sizes_.SuspendExtension(file_id);
+  // The locked page blocks a probe as the lock of the inode does.
+  tasks_.StartTask([=, this, parts = std::move(parts),
+                    locked_request = sizes_.BeginLockedRequest(inode)]() mutable {
+    const absl::Status status = sizes_.Synchronize(file_id, /*skipped_node_id=*/0,
+                                                   TimePoint::clock::now() + kWriteSizeTimeout);
+    // A truncation in progress ends that wait before the kernel has taken the size.
+    if (status.ok() && tasks_.Sleep(kProbePollInterval)) {
+      ReplyToPageRead(request, read, std::move(parts));
+      return;
+    }
+    ReplyWithError(request, absl::InvalidArgumentError(absl::StrFormat(
+                                "the last page needs the exact size: file_id=%d: %s", file_id,
+                                status.message())));
+  });
 }
 
 // The kernel serializes the first lookups of names in a directory. If that of a probe changed the

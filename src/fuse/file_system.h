@@ -16,7 +16,6 @@
 #include "fuse/handle_table.h"
 #include "fuse/kernel/kernel_pages.h"
 #include "fuse/kernel/outage_check.h"
-#include "fuse/kernel/page_cache_policy.h"
 #include "fuse/kernel/pending_page_reads.h"
 #include "fuse/kernel/position_guard.h"
 #include "fuse/kernel/recent_lookups.h"
@@ -46,13 +45,13 @@ class FileSystem {
         cache_seconds_(ToSeconds(options.metadata_cache_timeout)),
         timeout_(timeout),
         count_rollbacks_(std::move(count_rollbacks)),
-        nodes_(options.root_path, root.file_id),
-        page_cache_policy_(probe_, options.allows_mmap) {}
+        nodes_(options.root_path, root.file_id) {}
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
   // The file system must be unmounted.
   ~FileSystem() {
     watchdog_.Stop();
+    invalidator_.Stop();
     probe_.Stop();
   }
 
@@ -176,14 +175,17 @@ class FileSystem {
   absl::Status CheckHistory(const Descriptor& descriptor) const;
   // A read into the page cache.
   struct PageRead {
-    fuse_ino_t inode = 0;
-    uint64_t offset = 0;
-    size_t size = 0;
+    std::shared_ptr<const PendingPageReads::Read> request;
     // The result has at least this version.
     uint64_t version = 0;
-    std::shared_ptr<const PendingPageReads::Read> pending_read;
+    // The value of KernelSizes::GetExtensionSequence() at the arrival of the request.
+    uint64_t extension_sequence = 0;
+    // Set once the read has waited for the exact size.
+    std::shared_ptr<void> suspension{};
   };
   void ReplyToPageRead(fuse_req_t request, PageRead read, std::vector<Buffer> parts);
+  // Replies once the kernel no longer has an extended size.
+  void ReplyWithExactSize(fuse_req_t request, PageRead read, std::vector<Buffer> parts);
   // Returns OK if every write to the file since the descriptor was opened is stored.
   absl::Status FlushWrites(Descriptor& descriptor) const;
 
@@ -288,9 +290,9 @@ class FileSystem {
   BackgroundTasks tasks_;
   KernelProbe probe_;
   StopWatchdog watchdog_;
-  KernelSizes sizes_{probe_, watchdog_, count_rollbacks_};
-  KernelPages pages_{probe_};
-  PageCachePolicy page_cache_policy_;
+  PageInvalidator invalidator_{watchdog_};
+  KernelSizes sizes_{probe_, watchdog_, invalidator_, count_rollbacks_};
+  KernelPages pages_{probe_, invalidator_, pending_page_reads_};
   KernelDirectories dentries_{nodes_, sizes_, probe_};
   const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
       client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);

@@ -18,11 +18,6 @@ struct MountOptions {
   // directories can then miss another client's change. Turn it on for trees that other clients do
   // not change. journal/mount-request-path.md has the measurements.
   Duration metadata_cache_timeout = 0s;
-  // Serves private memory mappings on every kernel, which programs on the mount and git need. It is
-  // off by default because sendfile() of a mapped file can then return zeros or old bytes, unless
-  // splice() honors direct I/O, in which case mappings work without it. Turn it on if no program
-  // sends a file that another has mapped. journal/mount-page-cache.md has the rejected options.
-  bool allows_mmap = false;
   // Called once the file system is mounted.
   std::function<void()> on_mounted;
 };

@@ -105,8 +105,6 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
     entry.attr = sizes_.RepeatAttributes(entry.ino);
     // After a change of its type, the kernel fails every use of the old inode without a request.
     if (nodes_.GetState(entry.ino) == NodeTable::State::kRevoked) entry.attr.st_mode = S_IFREG;
-  } else if (entry.ino == kSpliceProbeNodeId) {
-    entry.attr = ConvertToStat({});
   } else {
     return absl::NotFoundError("the kernel has forgotten the node");
   }

@@ -144,22 +144,14 @@ def add_team(shared_cluster, tmp_path):
 
 
 @pytest.fixture
-def mount_options():
-    """Further arguments of `mount` and `other_mount`; see `mounts.allow_mmap`."""
-    return []
-
-
-@pytest.fixture
-def mount(shared_cluster, directory, tmp_path, mount_options):
-    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory,
-                   *mount_options) as mount_point:
+def mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "mount", "--path", directory) as mount_point:
         yield mount_point
 
 
 @pytest.fixture
-def other_mount(shared_cluster, directory, tmp_path, mount_options):
-    with run_mount(shared_cluster, tmp_path / "other", "--path", directory,
-                   *mount_options) as mount_point:
+def other_mount(shared_cluster, directory, tmp_path):
+    with run_mount(shared_cluster, tmp_path / "other", "--path", directory) as mount_point:
         yield mount_point
 
 

@@ -18,9 +18,6 @@ MNT_DETACH = 2
 # The mount does not fetch a file of this size when it is opened, so a read needs the chunkservers.
 UNPREFETCHED_CONTENT = b"content".ljust(257 << 10)
 
-# Decorates a test that maps files of the fixtures `mount` or `other_mount`.
-allow_mmap = pytest.mark.parametrize("mount_options", [["--allow-mmap"]], ids=["allow_mmap"])
-
 
 @contextlib.contextmanager
 def run_mount_process(cluster, mount_point, *options, stderr=None):

@@ -2,4 +2,4 @@
 
 from cluster.conftest import (  # noqa: F401
     add_team, cluster, create_file_system, directory, memory_cluster, memory_directory, mount,
-    mount_options, other_mount, shared_cluster)
+    other_mount, shared_cluster)

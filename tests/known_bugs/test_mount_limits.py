@@ -53,7 +53,7 @@ def test_mapping_from_another_pid_namespace_is_readable(shared_cluster, director
     shared_cluster.write_file(f"{directory}/file", b"content")
     client = CommandLine(shared_cluster.config_file)
     client.program[:0] = ["unshare", "--pid", "--fork", "--kill-child"]
-    with run_abortable_mount(client, tmp_path / "mount", "--path", directory, "--allow-mmap"):
+    with run_abortable_mount(client, tmp_path / "mount", "--path", directory):
         result = subprocess.run([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
                                 input=b"", stdout=subprocess.DEVNULL, timeout=60, check=False)
     assert result.returncode in (0, -signal.SIGBUS)

@@ -14,10 +14,7 @@ void AddMountCommand(Command& root) {
   const auto& is_read_only = command.AddFlag("--read-only", "Refuse changes");
   const auto& cache_timeout = command.AddDurationOption(
       "--metadata-cache", "Reuse attributes and directory names for this long (default 0s)");
-  const auto& allows_mmap =
-      command.AddFlag("--allow-mmap",
-                      "Allow mappings, as programs and git need, although sendfile of a mapped "
-                      "file can then return wrong bytes");
+  command.AddFlag("--allow-mmap", "Has no effect: private mappings are always allowed");
   const auto& metrics_address =
       command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
   SetClientAction(command, [&](Client& client) -> absl::Status {
@@ -28,7 +25,7 @@ void AddMountCommand(Command& root) {
       PrintError("mounted; unmount with: fusermount3 -u " + QuoteShellWord(mount_point));
     };
     return ServeMount(client, {mount_point, path.value_or("/"), is_read_only,
-                               cache_timeout.value_or(0s), allows_mmap, print_instructions});
+                               cache_timeout.value_or(0s), print_instructions});
   });
 }
 

@@ -38,7 +38,11 @@ void RaiseKernelSize(int device, uint64_t node_id, uint64_t size) {
   SendMessage(device, /*request_id=*/0, FUSE_NOTIFY_STORE, {&body, sizeof(body.range) + 1});
 }
 
-void InvalidatePages(int device, uint64_t node_id) { InvalidateInode(device, {.ino = node_id}); }
+void InvalidatePages(int device, uint64_t node_id, uint64_t offset, uint64_t length) {
+  InvalidateInode(
+      device,
+      {.ino = node_id, .off = static_cast<int64_t>(offset), .len = static_cast<int64_t>(length)});
+}
 
 void SendErrorReply(int device, uint64_t request_id, int error_number) {
   SendMessage(device, request_id, -error_number, {});

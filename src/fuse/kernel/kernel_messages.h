@@ -17,8 +17,9 @@ void InvalidateAttributes(int device, uint64_t node_id);
 // overwrites the page of the last byte, so that must be far after the end of the file.
 void RaiseKernelSize(int device, uint64_t node_id, uint64_t size);
 
-// Waits uninterruptibly for the pages that are being read.
-void InvalidatePages(int device, uint64_t node_id);
+// Waits uninterruptibly for the pages that are being read. A `length` of zero means all pages from
+// `offset`.
+void InvalidatePages(int device, uint64_t node_id, uint64_t offset = 0, uint64_t length = 0);
 
 // `device` must be the descriptor that has received the request.
 void SendErrorReply(int device, uint64_t request_id, int error_number);

@@ -7,7 +7,6 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
 #include <optional>
 #include <vector>
@@ -50,17 +49,6 @@ std::vector<std::string> ListMountPaths(dev_t device) {
     }
   }
   return paths;
-}
-
-absl::StatusOr<uint64_t> SpliceFirstByte(const PrivateDescriptor& file) {
-  std::array<int, 2> ends{};
-  if (syscall(SYS_pipe2, ends.data(), O_CLOEXEC) != 0) return MakeProbeError("pipe2");
-  const PrivateDescriptor read_end(ends[0]);
-  const PrivateDescriptor write_end(ends[1]);
-  const ssize_t byte_count = splice(file.GetValue(), nullptr, write_end.GetValue(), nullptr,
-                                    /*len=*/1, /*flags=*/0);
-  if (byte_count < 0) return MakeProbeError("splice");
-  return byte_count;
 }
 
 }  // namespace
@@ -159,7 +147,6 @@ absl::StatusOr<uint64_t> KernelProbe::ReadSize(const std::string& relative_path,
                                O_RDONLY | (drops_pages ? kDropPagesFlag : 0));
   if (!file.IsValid()) return MakeProbeError("open");
   if (drops_pages) return 0;
-  if (call == ProbeCall::kSplice) return SpliceFirstByte(file);
   const off_t size = lseek(file.GetValue(), 0, SEEK_END);
   if (size < 0) return MakeProbeError("lseek");
   return size;

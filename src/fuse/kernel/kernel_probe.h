@@ -31,8 +31,6 @@ enum class ProbeCall {
   kHoldInode,
   // Opens the file, which drops its cached pages. The result is zero.
   kDropPages,
-  // Splices the first byte of the file into a pipe. The result is the number of bytes.
-  kSplice,
 };
 
 // FUSE has no notification that sets the size of an inode or moves a dentry. A probe looks up a

@@ -18,8 +18,6 @@ constexpr size_t kMaxLocklessProbeCount = 8;
 constexpr Duration kMinBlockedRequestAge = 150ms;
 // With two periodic checks, this stays below the 600 ms by which the leader outlasts a delegation.
 constexpr Duration kMaxProbeQueueTime = 300ms;
-// Pages that are being read block their removal. The same bound applies.
-constexpr Duration kPageDropTimeout = 150ms;
 // FIONREAD returns 32 bits, and so does not show this extension.
 constexpr uint64_t kExtensionBytes = uint64_t{1} << 40;
 
@@ -349,20 +347,44 @@ uint64_t KernelSizes::GetVersion(uint64_t file_id) {
   return file == nullptr ? 0 : file->state.version;
 }
 
-bool KernelSizes::RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset,
-                                uint64_t version) {
+void KernelSizes::RecordPageRead(uint64_t file_id, uint64_t node_id, uint64_t offset,
+                                 uint64_t length) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  if (node.page_end < offset || node.page_end >= offset + length) return;
+  node.page_end = node.recent_page_end = kUnbounded;
+  UpdateWatchdog(files_.at(file_id));
+}
+
+PageEndResult KernelSizes::RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset,
+                                         uint64_t version, bool may_be_extended) {
   const MutexLock lock(mutex_);
   const File* const file = FindFile(file_id);
-  if (file == nullptr) return true;
+  if (file == nullptr) return PageEndResult::kRecorded;
   Node& node = nodes_[node_id];
   if (file->state.version > version && std::min(file->state.size, node.max_size) > end_offset) {
-    return false;
+    return PageEndResult::kOutdated;
+  }
+  if (file->is_extended || (may_be_extended && node.min_extended_size != kUnbounded &&
+                            node.verified_sequence <= file->extension_sequence)) {
+    return PageEndResult::kExtended;
   }
   // When the kernel takes a size, it clears the rest of the last page before it drops the pages.
   end_offset = std::min(end_offset, file->GetExactSize());
   node.page_end = std::min(node.page_end, end_offset);
   node.recent_page_end = std::min(node.recent_page_end, end_offset);
-  return true;
+  node.page_end_sequence = ++sequence_;
+  UpdateWatchdog(*file);
+  return PageEndResult::kRecorded;
+}
+
+std::shared_ptr<void> KernelSizes::SuspendExtension(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  UpdateFile(file_id, [](File& file) { ++file.suspension_count; });
+  return {nullptr, [this, file_id](void* /*unused*/) {
+            const MutexLock end_lock(mutex_);
+            --files_.at(file_id).suspension_count;
+          }};
 }
 
 bool KernelSizes::IsLimitedByPage(uint64_t node_id, const FileInfo& file) {
@@ -431,14 +453,6 @@ bool KernelSizes::BeginAppendBlock(uint64_t file_id, uint64_t node_id) {
              file.blocked_node_ids.insert(node_id).second;
   });
   return is_new;
-}
-
-bool KernelSizes::PreserveExtension(uint64_t file_id, uint64_t node_id) {
-  const MutexLock lock(mutex_);
-  const File* const file = FindFile(file_id);
-  if (file == nullptr || !file->is_extended) return false;
-  InvalidateAttributes(device_, node_id);
-  return true;
 }
 
 bool KernelSizes::MayBeAtEnd(uint64_t node_id, uint64_t offset) {
@@ -529,11 +543,9 @@ KernelSizes::File* KernelSizes::FindFile(uint64_t file_id) {
 }
 
 void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
-  const bool needs_extension = file.NeedsExtension();
-  if (!needs_extension) {
-    file.blocked_node_ids.clear();
-    file.page_drop_deadline.reset();
-  }
+  bool needs_extension = file.NeedsExtension();
+  if (!needs_extension) file.blocked_node_ids.clear();
+  needs_extension &= file.suspension_count == 0;
   if (needs_extension == file.is_extended) return;
   const bool waits_for_pages = needs_extension && DropLastPages(file_id, file);
   if (needs_extension && file.appender_count > 0 && !LockNodes(file_id, file)) return;
@@ -551,16 +563,31 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
   if (!needs_extension) StartLockingProbes(file_id);
 }
 
-bool KernelSizes::DropLastPages(uint64_t file_id, File& file) {
-  if (!file.page_drop_deadline)
-    file.page_drop_deadline = TimePoint::clock::now() + kPageDropTimeout;
+bool KernelSizes::DropLastPages(uint64_t file_id, const File& file) {
   bool has_last_page = false;
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    if (nodes_[node_id].page_end == kUnbounded) continue;
-    StartPageProbe(file_id, node_id);
+    Node& node = nodes_[node_id];
+    if (node.page_end == kUnbounded) continue;
     has_last_page = true;
+    if (node.invalidation_sequence > node.page_end_sequence) continue;
+    if (invalidator_.StartInvalidation(node_id, node.page_end, /*length=*/1,
+                                       std::bind_front(&KernelSizes::CompleteInvalidation, this,
+                                                       file_id, node_id, ++sequence_))) {
+      node.invalidation_sequence = sequence_;
+    } else {
+      StartPageProbe(file_id, node_id);
+    }
   }
-  return has_last_page && TimePoint::clock::now() < *file.page_drop_deadline;
+  return has_last_page;
+}
+
+void KernelSizes::CompleteInvalidation(uint64_t file_id, uint64_t node_id,
+                                       uint64_t start_sequence) {
+  const MutexLock lock(mutex_);
+  const auto node = nodes_.find(node_id);
+  if (node == nodes_.end() || node->second.page_end_sequence > start_sequence) return;
+  node->second.page_end = node->second.recent_page_end = kUnbounded;
+  if (const auto file = files_.find(file_id); file != files_.end()) UpdateWatchdog(file->second);
 }
 
 bool KernelSizes::LockNodes(uint64_t file_id, const File& file) {
@@ -587,7 +614,9 @@ void KernelSizes::RecordSizeChange(File& file) {
 
 void KernelSizes::UpdateWatchdog(const File& file) {
   for (const auto& [node_id, count] : file.descriptor_counts_by_node) {
-    watchdog_.SetNode(node_id, file.reader_count > 0 ? file.GetExactSize() + kExtensionBytes : 0);
+    const uint64_t page_end = nodes_[node_id].page_end;
+    watchdog_.SetNode(node_id, file.reader_count > 0 ? file.GetExactSize() + kExtensionBytes : 0,
+                      page_end == kUnbounded ? std::nullopt : std::optional(page_end));
   }
 }
 
@@ -679,7 +708,9 @@ void KernelSizes::CompletePageProbe(uint64_t file_id, uint64_t node_id,
   node.has_page_probe = false;
   // After a failure, a limit would stay until the file is closed.
   node.page_end = result.ok() ? node.recent_page_end : kUnbounded;
-  if (files_.contains(file_id)) StartLockingProbes(file_id);
+  if (!files_.contains(file_id)) return;
+  UpdateWatchdog(files_.at(file_id));
+  StartLockingProbes(file_id);
 }
 
 void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_inode,

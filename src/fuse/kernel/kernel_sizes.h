@@ -17,6 +17,7 @@
 
 #include "common/clock.h"
 #include "fuse/kernel/kernel_probe.h"
+#include "fuse/kernel/page_invalidator.h"
 #include "fuse/kernel/stop_watchdog.h"
 #include "rackfs/read_delegation.h"
 #include "rackfs/types.h"
@@ -42,6 +43,14 @@ enum class SizeMatch {
   kExtended,
 };
 
+enum class PageEndResult {
+  kRecorded,
+  // The read must be repeated, because the kernel can have the larger size of a newer version.
+  kOutdated,
+  // The kernel can have an extended size, which would expose the zeros of the page.
+  kExtended,
+};
+
 // Keeps the kernel's size of each open file (i_size) current. The kernel answers several calls from
 // it without a request. The current size includes the unacknowledged writes of this mount.
 //
@@ -50,12 +59,13 @@ enum class SizeMatch {
 //
 // While the delegation of a readable file has expired, its size is unknown, and the kernel gets an
 // extended one. A read at the old end then sends a request instead of returning the end of the
-// file. No reply ends the extension; only the return of the delegation does. An append would take
+// file. No reply ends the extension; the return of the delegation does. An append would take
 // its position from an extended size and fail, so with an O_APPEND descriptor, the extension begins
 // only once a request holds the lock of the inode.
 //
 // The last cached page has zeros after the end of the file, which sendfile() returns if the size
-// grows. So replies keep the size at that end until the pages have been dropped.
+// grows. So replies keep the size at that end until the pages have been dropped, an extension waits
+// for the removal of that page, and a read of that page suspends the extension.
 //
 // Thread ownership: thread-safe; only Synchronize() and CompleteSeek() block.
 // Lifetime: must outlive the probes.
@@ -64,8 +74,12 @@ class KernelSizes {
   // Kept until the reply to a request for which the kernel holds the lock of the inode.
   using LockedRequest = std::shared_ptr<void>;
 
-  KernelSizes(KernelProbe& probe, StopWatchdog& watchdog, RollbackCounter count_rollbacks)
-      : probe_(probe), watchdog_(watchdog), count_rollbacks_(std::move(count_rollbacks)) {}
+  KernelSizes(KernelProbe& probe, StopWatchdog& watchdog, PageInvalidator& invalidator,
+              RollbackCounter count_rollbacks)
+      : probe_(probe),
+        watchdog_(watchdog),
+        invalidator_(invalidator),
+        count_rollbacks_(std::move(count_rollbacks)) {}
 
   // Must precede the first descriptor. `device` is the descriptor of the FUSE session.
   void SetDevice(int device) { device_ = device; }
@@ -129,10 +143,15 @@ class KernelSizes {
 
   // Returns the newest known version of an open file.
   uint64_t GetVersion(uint64_t file_id);
+  // Call this for each read of pages, which proves that its range is not cached.
+  void RecordPageRead(uint64_t file_id, uint64_t node_id, uint64_t offset, uint64_t length);
   // Precedes the reply to a read of pages that has found the end of the file at `end_offset`, in
-  // `version` or a later one. Returns false if the read must be repeated, because the kernel can
-  // have the larger size of a newer version.
-  bool RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset, uint64_t version);
+  // `version` or a later one. `may_be_extended` is false if that reply is known to end an
+  // extension.
+  PageEndResult RecordPageEnd(uint64_t file_id, uint64_t node_id, uint64_t end_offset,
+                              uint64_t version, bool may_be_extended);
+  // The size is not extended until the result is destroyed. The file must stay open until then.
+  std::shared_ptr<void> SuspendExtension(uint64_t file_id);
   // Observes `file`, and returns true if a cached page keeps the kernel's size below that of it.
   bool IsLimitedByPage(uint64_t node_id, const FileInfo& file);
 
@@ -151,9 +170,6 @@ class KernelSizes {
   bool ShouldBlockAppends(uint64_t file_id);
   // Returns true, once in each expiry, if the locking probe that has sent a request should do so.
   bool BeginAppendBlock(uint64_t file_id, uint64_t node_id);
-  // Returns true if the size is extended. The kernel then takes no size from the replies to the
-  // requests that it has sent so far.
-  bool PreserveExtension(uint64_t file_id, uint64_t node_id);
   // Returns true if the kernel may take `offset` for the end of the file, or for a position after
   // it.
   bool MayBeAtEnd(uint64_t node_id, uint64_t offset);
@@ -214,6 +230,10 @@ class KernelSizes {
     uint64_t page_end = kUnbounded;
     uint64_t recent_page_end = kUnbounded;
     bool has_page_probe = false;
+    // The values of `sequence_` at the last RecordPageEnd(), and at the start of the last removal
+    // of that page.
+    uint64_t page_end_sequence = 0;
+    uint64_t invalidation_sequence = 0;
   };
 
   struct File {
@@ -240,8 +260,7 @@ class KernelSizes {
     uint64_t extension_sequence = 0;
     // The nodes whose lock a probe has taken in this expiry.
     std::set<uint64_t> blocked_node_ids;
-    // Set at the start of an expiry.
-    std::optional<TimePoint> page_drop_deadline;
+    int suspension_count = 0;
     // The time of the last reply to an lseek().
     TimePoint seek_time = TimePoint::min();
     // The end of the last unacknowledged byte, and the appends that `state` cannot contain yet.
@@ -263,12 +282,13 @@ class KernelSizes {
   void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Starts dropping the pages whose zeros an extension would expose. Returns true if the extension
   // should wait for that.
-  bool DropLastPages(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool DropLastPages(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CompleteInvalidation(uint64_t file_id, uint64_t node_id, uint64_t start_sequence);
   // Returns true if every node is locked, or if no probe would start in time. Otherwise starts the
   // probes that will lock them.
   bool LockNodes(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordSizeChange(File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void UpdateWatchdog(const File& file);
+  void UpdateWatchdog(const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Records the sizes that the watchdog has raised while this process was stopped.
   void ApplyWatchdogExtensions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the node with the attributes of `file`, which it observes.
@@ -294,6 +314,7 @@ class KernelSizes {
 
   KernelProbe& probe_;
   StopWatchdog& watchdog_;
+  PageInvalidator& invalidator_;
   const RollbackCounter count_rollbacks_;
   int device_ = -1;
   Mutex mutex_;

@@ -80,7 +80,8 @@ class KernelSizesTest : public ::testing::Test {
   const std::shared_ptr<FakeDelegation> delegation_ = std::make_shared<FakeDelegation>();
   KernelProbe probe_;
   StopWatchdog watchdog_;
-  KernelSizes sizes_{probe_, watchdog_, [] { return 0; }};
+  PageInvalidator invalidator_{watchdog_};
+  KernelSizes sizes_{probe_, watchdog_, invalidator_, [] { return 0; }};
 };
 
 TEST_F(KernelSizesTest, ProbeFromBeforeAnExtensionDoesNotEndASynchronization) {

@@ -14,11 +14,8 @@ constexpr Duration kKillCheckInterval = 100ms;
 
 }  // namespace
 
-std::shared_ptr<const PendingPageReads::Read> PendingPageReads::AddRead(uint64_t request_id,
-                                                                        uint64_t handle_id,
-                                                                        pid_t thread_id) {
-  auto read =
-      std::make_shared<const Read>(request_id, handle_id, thread_id, TimePoint::clock::now());
+std::shared_ptr<const PendingPageReads::Read> PendingPageReads::AddRead(const Read& new_read) {
+  auto read = std::make_shared<const Read>(new_read);
   const MutexLock lock(mutex_);
   std::erase_if(reads_, [](const std::weak_ptr<const Read>& entry) { return entry.expired(); });
   reads_.push_back(read);

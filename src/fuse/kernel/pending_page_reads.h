@@ -23,20 +23,22 @@ class PendingPageReads {
     uint64_t request_id;
     uint64_t handle_id;
     pid_t thread_id;
-    TimePoint start_time;
+    uint64_t node_id;
+    uint64_t offset;
+    uint64_t length;
+    TimePoint start_time = TimePoint::clock::now();
   };
 
   // The read is pending until the result is destroyed.
-  std::shared_ptr<const Read> AddRead(uint64_t request_id, uint64_t handle_id, pid_t thread_id);
+  std::shared_ptr<const Read> AddRead(const Read& new_read);
   // The release of the handle must wait while this is true, to keep its descriptor and its node.
   bool HasRead(uint64_t handle_id);
+  std::vector<Read> ListReads();
 
   // Runs until `tasks` stop. `device` is the descriptor of the FUSE session.
   void RunKillChecks(BackgroundTasks& tasks, int device);
 
  private:
-  std::vector<Read> ListReads();
-
   Mutex mutex_;
   std::vector<std::weak_ptr<const Read>> reads_ ABSL_GUARDED_BY(mutex_);
 };

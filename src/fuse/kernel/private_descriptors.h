@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -18,6 +19,19 @@ namespace rackfs {
 // errno, after a failure.
 inline bool DetachDescriptorTable() {
   return close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
+// The same for a table with only `descriptors`. Does not allocate.
+template <size_t kCount>
+bool KeepOnlyDescriptors(std::array<int, kCount> descriptors) {
+  std::ranges::sort(descriptors);
+  if (close_range(descriptors.back() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  int first = 0;
+  for (const int descriptor : descriptors) {
+    if (first < descriptor) close_range(first, descriptor - 1, 0);
+    first = descriptor + 1;
+  }
+  return true;
 }
 
 // A descriptor of one thread. It bypasses open() and close(), whose ThreadSanitizer versions assume

@@ -19,13 +19,15 @@
 
 #include "common/constants.h"
 #include "fuse/kernel/kernel_messages.h"
-#include "runtime/linux/system_call.h"
+#include "fuse/kernel/private_descriptors.h"
 
 namespace rackfs {
 
 struct StopWatchdog::SharedNode {
   std::atomic<uint64_t> node_id;
   std::atomic<uint64_t> extended_size;
+  // The end of the file in a cached page, or zero.
+  std::atomic<uint64_t> page_end;
   // Set before and after the watchdog raises the size, and cleared by the mount.
   std::atomic<uint64_t> raised_size;
   // The request of the lseek() that is being answered, or zero, and the time of the last reply.
@@ -62,6 +64,8 @@ struct WatchdogDescriptors {
   int device_clone = -1;
   int mount_status = -1;
   int lifetime = -1;
+  int invalidation_read_end = -1;
+  int invalidation_write_end = -1;
 };
 
 bool IsStopped(int status_descriptor) {
@@ -109,6 +113,12 @@ pid_t StartDroppingPages(StopWatchdog::SharedState& state, const WatchdogDescrip
   const pid_t process_id = fork();
   if (process_id != 0) return process_id;
   close(descriptors.device);
+  // A pending read blocks the second loop, and the extension would expose the zeros of a last page.
+  for (const auto& node : state.GetUsedNodes()) {
+    if (const uint64_t page_end = node.page_end; page_end != 0) {
+      InvalidatePages(descriptors.device_clone, node.node_id, page_end, /*length=*/1);
+    }
+  }
   for (const auto& node : state.GetUsedNodes()) {
     if (node.node_id != 0) InvalidatePages(descriptors.device_clone, node.node_id);
   }
@@ -128,18 +138,6 @@ void FailNextRequest(StopWatchdog::SharedState& state, int device) {
   SendErrorReply(device, header->unique, ENOTCONN);
 }
 
-void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
-  std::array kept = {descriptors.device, descriptors.device_clone, descriptors.mount_status,
-                     descriptors.lifetime};
-  std::ranges::sort(kept);
-  int first = 0;
-  for (const int descriptor : kept) {
-    if (first < descriptor) close_range(first, descriptor - 1, 0);
-    first = descriptor + 1;
-  }
-  close_range(first, ~0U, 0);
-}
-
 [[noreturn]] void RunWatchdog(StopWatchdog::SharedState& state,
                               const WatchdogDescriptors& descriptors) {
   // Signals for the mount's process group or service must not reach this process.
@@ -147,7 +145,9 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  CloseOtherDescriptors(descriptors);
+  KeepOnlyDescriptors(std::array{
+      descriptors.device, descriptors.device_clone, descriptors.mount_status, descriptors.lifetime,
+      descriptors.invalidation_read_end, descriptors.invalidation_write_end});
   pid_t dropping_process_id = 0;
   int64_t stopped_count = 0;
   bool has_extended_sizes = false;
@@ -173,7 +173,11 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
   // This ends the requests that the mount has received. The kernel ends the connection, and so the
   // others, only after the clone is closed too.
   close(descriptors.device);
-  while (IsRunning(dropping_process_id)) FailNextRequest(state, descriptors.device_clone);
+  close(descriptors.invalidation_write_end);
+  for (pollfd end = {.fd = descriptors.invalidation_read_end}; poll(&end, 1, /*timeout=*/0) <= 0;) {
+    FailNextRequest(state, descriptors.device_clone);
+  }
+  if (dropping_process_id > 0) waitpid(dropping_process_id, nullptr, 0);
   _exit(0);
 }
 
@@ -181,12 +185,13 @@ void CloseOtherDescriptors(const WatchdogDescriptors& descriptors) {
 
 StopWatchdog::~StopWatchdog() {
   Stop();
+  invalidation_write_end_.reset();
   if (process_id_ > 0) waitpid(process_id_, nullptr, 0);
   if (state_ != nullptr) munmap(state_, sizeof(SharedState));
 }
 
 absl::Status StopWatchdog::Start(int device) {
-  const FileDescriptor clone(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  FileDescriptor clone(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!clone.IsValid() || ioctl(clone.GetValue(), FUSE_DEV_IOC_CLONE, &device) != 0) {
     return absl::ErrnoToStatus(errno, "clone the FUSE device");
   }
@@ -201,18 +206,32 @@ absl::Status StopWatchdog::Start(int device) {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "create a pipe");
   const FileDescriptor read_end(ends[0]);
   lifetime_descriptor_ = ends[1];
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "create a pipe");
+  const FileDescriptor invalidation_read_end(ends[0]);
+  FileDescriptor invalidation_write_end(ends[1]);
   process_id_ = fork();
   if (process_id_ == 0) {
-    RunWatchdog(*state_, {device, clone.GetValue(), mount_status.GetValue(), read_end.GetValue()});
+    RunWatchdog(*state_, {device, clone.GetValue(), mount_status.GetValue(), read_end.GetValue(),
+                          invalidation_read_end.GetValue(), invalidation_write_end.GetValue()});
   }
-  return process_id_ > 0 ? absl::OkStatus() : absl::ErrnoToStatus(errno, "start the watchdog");
+  if (process_id_ < 0) return absl::ErrnoToStatus(errno, "start the watchdog");
+  device_clone_.emplace(std::move(clone));
+  invalidation_write_end_.emplace(std::move(invalidation_write_end));
+  return absl::OkStatus();
+}
+
+std::optional<StopWatchdog::InvalidationDescriptors> StopWatchdog::GetInvalidationDescriptors()
+    const {
+  if (!device_clone_ || !invalidation_write_end_) return std::nullopt;
+  return InvalidationDescriptors{device_clone_->GetValue(), invalidation_write_end_->GetValue()};
 }
 
 void StopWatchdog::Stop() {
   if (lifetime_descriptor_ >= 0) close(std::exchange(lifetime_descriptor_, -1));
 }
 
-void StopWatchdog::SetNode(uint64_t node_id, uint64_t extended_size) {
+void StopWatchdog::SetNode(uint64_t node_id, uint64_t extended_size,
+                           std::optional<uint64_t> page_end) {
   if (state_ == nullptr) return;
   const MutexLock lock(mutex_);
   auto entry = indexes_by_node_.find(node_id);
@@ -226,6 +245,7 @@ void StopWatchdog::SetNode(uint64_t node_id, uint64_t extended_size) {
   }
   state_->nodes[entry->second].node_id = node_id;
   state_->nodes[entry->second].extended_size = extended_size;
+  state_->nodes[entry->second].page_end = page_end.value_or(0);
 }
 
 void StopWatchdog::RemoveNode(uint64_t node_id) {
@@ -233,6 +253,7 @@ void StopWatchdog::RemoveNode(uint64_t node_id) {
   const auto entry = indexes_by_node_.extract(node_id);
   if (entry.empty()) return;
   state_->nodes[entry.mapped()].extended_size = 0;
+  state_->nodes[entry.mapped()].page_end = 0;
   state_->nodes[entry.mapped()].node_id = 0;
   state_->nodes[entry.mapped()].raised_size = 0;
   free_indexes_.push_back(entry.mapped());

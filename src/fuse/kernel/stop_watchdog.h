@@ -13,6 +13,7 @@
 
 #include "common/clock.h"
 #include "common/mutex.h"
+#include "runtime/linux/system_call.h"
 
 namespace rackfs {
 
@@ -41,8 +42,18 @@ class StopWatchdog {
   // Returns the descriptor whose closing makes the process close the device, or -1.
   int GetLifetimeDescriptor() const { return lifetime_descriptor_; }
 
-  // With an `extended_size` of zero, the size of the node stays.
-  void SetNode(uint64_t node_id, uint64_t extended_size);
+  // Once the mount has ended, the process fails the requests that it reads from `device_clone`,
+  // until every copy of `write_end` is closed.
+  struct InvalidationDescriptors {
+    int device_clone;
+    int write_end;
+  };
+  // Returns nullopt if the process has not been started.
+  std::optional<InvalidationDescriptors> GetInvalidationDescriptors() const;
+
+  // With an `extended_size` of zero, the size of the node stays. `page_end` is the end of the file
+  // in a cached page, which is dropped first.
+  void SetNode(uint64_t node_id, uint64_t extended_size, std::optional<uint64_t> page_end);
   void RemoveNode(uint64_t node_id);
 
   // Enclose the reply with `attributes` to the request `request_id` of an lseek(). If the mount
@@ -67,6 +78,8 @@ class StopWatchdog {
   pid_t process_id_ = 0;
   // The process ends when this end of a pipe is closed.
   int lifetime_descriptor_ = -1;
+  std::optional<FileDescriptor> device_clone_;
+  std::optional<FileDescriptor> invalidation_write_end_;
 
   Mutex mutex_;
   std::unordered_map<uint64_t, size_t> indexes_by_node_ ABSL_GUARDED_BY(mutex_);

@@ -17,7 +17,7 @@ import pytest
 
 import io_uring
 from local_cluster import KIB, MIB, generate_bytes, wait_until
-from mounts import allow_mmap, get_errno, open_descriptor, run_mount, run_program
+from mounts import get_errno, open_descriptor, run_mount, run_program
 
 
 def test_writes_at_offsets_and_truncation_match_a_local_file(mount, tmp_path):
@@ -369,8 +369,7 @@ def test_program_survives_rack_loss(cluster, tmp_path, run_workload):
         for node in lost_nodes:
             os.kill(node.pid, signal.SIGKILL)
 
-    options = ["--allow-mmap"] if run_workload is run_parallel_shells else []
-    with (run_mount(cluster, tmp_path / "mount", *options) as mount,
+    with (run_mount(cluster, tmp_path / "mount") as mount,
           ThreadPoolExecutor(1) as executor):
         # The fault is concurrent with the program, and always precedes the final verification.
         run_workload(tmp_path, mount, executor.submit(kill_rack_after_first_commit).result)
@@ -420,7 +419,6 @@ def map_file(path):
 @pytest.mark.parametrize("send_content", [read_with_sendfile, read_with_splice])
 # Only root may inspect the caller's system call under every Yama setting.
 @pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=pytest.mark.root)])
-@allow_mmap
 def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, send_content,
                                               is_mapped):
     shared_cluster.write_file(f"{directory}/file", b"old")
@@ -439,7 +437,6 @@ def test_zero_copy_read_is_current_or_refused(shared_cluster, directory, mount, 
     os.close(write_end)
 
 
-@allow_mmap
 def test_copy_file_range_does_not_use_the_pages_of_a_mapping(shared_cluster, directory, mount):
     shared_cluster.write_file(f"{directory}/file", b"old")
     with (open_descriptor(mount / "file", os.O_RDONLY) as source,
@@ -458,7 +455,6 @@ def test_programs_copy_without_sendfile(mount, tmp_path):
     assert (tmp_path / "copy").read_bytes() == content
 
 
-@allow_mmap
 def test_new_private_mapping_is_current(shared_cluster, directory, mount):
     shared_cluster.write_file(f"{directory}/file", b"old")
     with open(mount / "file", "rb", buffering=0) as file:
@@ -471,7 +467,6 @@ def test_new_private_mapping_is_current(shared_cluster, directory, mount):
                 assert mapping[:] == content
 
 
-@allow_mmap
 def test_executable_runs_from_the_mount(mount):
     shutil.copy("/bin/echo", mount)
     assert run_program(mount / "echo", "text") == b"text\n"

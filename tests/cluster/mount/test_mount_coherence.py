@@ -17,7 +17,7 @@ import pytest
 import io_uring
 from local_cluster import generate_bytes, wait_until
 from monitoring import get_metrics
-from mounts import (allow_mmap, get_errno, open_descriptor, pause_process, run_mount_process,
+from mounts import (get_errno, open_descriptor, pause_process, run_mount_process,
                     run_program)
 
 
@@ -243,7 +243,6 @@ def test_mounts_that_wait_for_each_other_stay_current(mount, other_mount):
     assert (mount / "log").stat().st_size == 200
 
 
-@allow_mmap
 def test_sendfile_returns_no_stale_page_of_a_mapping(mount, other_mount, tmp_path):
     (mount / "file").write_bytes(b"old")
     with (open_descriptor(mount / "file", os.O_RDONLY) as source,

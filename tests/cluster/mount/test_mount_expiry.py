@@ -74,7 +74,7 @@ def test_expiry_drops_pages_and_hides_the_end_of_the_file(memory_cluster, tmp_pa
     memory_cluster.write_file("/file", b"content")
     masters = memory_cluster.get_nodes(role="master")
     path = tmp_path / "mount/file"
-    with (run_mount_process(memory_cluster, tmp_path / "mount", "--allow-mmap") as process,
+    with (run_mount_process(memory_cluster, tmp_path / "mount") as process,
           open_descriptor(path, os.O_RDONLY) as descriptor,
           mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping):
         assert mapping[:] == b"content"
@@ -113,7 +113,7 @@ def test_stat_does_not_end_an_extension(memory_cluster, tmp_path):
     """The recall waits for a page, so the delegation expires while the masters answer queries."""
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
     memory_cluster.write_file("/file", generate_bytes(MIB))
-    with (run_mount(memory_cluster, tmp_path / "mount", "--allow-mmap") as mount,
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
           subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
           open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
@@ -137,8 +137,8 @@ def test_seek_does_not_wait_for_a_page_after_its_reply(memory_cluster, tmp_path)
     """An extension could begin during that wait, and the call would return it."""
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
     memory_cluster.write_file("/file", generate_bytes(MIB))
-    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h", "--allow-mmap") as mount,
-          run_mount(memory_cluster, tmp_path / "other", "--allow-mmap") as other_mount,
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
           subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
           open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
@@ -279,8 +279,7 @@ def test_expiry_starts_no_thread_for_each_open_file(shared_cluster, directory, t
 def test_killing_a_stopped_mount_ends_its_callers(shared_cluster, directory, tmp_path):
     """The watchdog waits for the page that the program reads."""
     shared_cluster.write_file(f"{directory}/file", generate_bytes(MIB))
-    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory,
-                             "--allow-mmap") as process:
+    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory) as process:
         program = subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         program.stdout.readline()

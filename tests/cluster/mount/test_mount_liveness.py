@@ -15,7 +15,7 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, generate_bytes, wait_until
-from mounts import (UNPREFETCHED_CONTENT, allow_mmap, open_descriptor, pause_process,
+from mounts import (UNPREFETCHED_CONTENT, open_descriptor, pause_process,
                     run_abortable_mount, run_mount, start_blocking_call)
 from test_mount_coherence import get_kernel_size
 from test_mount_races import repeat_call
@@ -68,8 +68,7 @@ def test_write_beside_an_epoll_registration(shared_cluster, directory, tmp_path)
 
 
 def test_parallel_executions_of_one_file(shared_cluster, directory, tmp_path):
-    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory,
-                             "--allow-mmap"):
+    with run_abortable_mount(shared_cluster, tmp_path / "mount", "--path", directory):
         shell = shutil.copy("/bin/bash", tmp_path / "mount")
         loop = f"for index in 1 2 3 4 5; do {shell} -c : || exit; done"
         programs = [subprocess.Popen(["sh", "-c", loop]) for _ in range(48)]
@@ -79,9 +78,8 @@ def test_parallel_executions_of_one_file(shared_cluster, directory, tmp_path):
 def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     memory_cluster.write_file("/file", generate_bytes(MIB))
-    with (run_abortable_mount(memory_cluster, tmp_path / "mount", "--timeout=1h",
-                              "--allow-mmap") as process,
-          run_abortable_mount(memory_cluster, tmp_path / "other", "--allow-mmap")):
+    with (run_abortable_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as process,
+          run_abortable_mount(memory_cluster, tmp_path / "other")):
         program = subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, tmp_path / "mount/file"],
                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         program.stdout.readline()
@@ -100,7 +98,7 @@ def test_killed_mount_exits_while_it_waits_for_a_page(memory_cluster, tmp_path):
 def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path):
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     handler = "import signal; signal.signal(signal.SIGUSR1, lambda *_: None)"
-    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h", "--allow-mmap") as mount,
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
           contextlib.ExitStack() as stack):
         def start_program(name):
             memory_cluster.write_file(f"/{name}", UNPREFETCHED_CONTENT)
@@ -128,7 +126,7 @@ def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_p
     source = MAPPING_PROGRAM.replace("print(", "import os; os.closerange(3, 64); print(")
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     memory_cluster.write_file("/file", b"content")
-    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h", "--allow-mmap") as mount,
+    with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
           subprocess.Popen([sys.executable, "-c", source, mount / "file"],
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
           ThreadPoolExecutor(call_count) as executor):
@@ -142,7 +140,6 @@ def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_p
             assert program.wait(PROGRAM_TIMEOUT_SECONDS) == -signal.SIGKILL
 
 
-@allow_mmap
 def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, directory, mount,
                                                              tmp_path):
     (mount / "file").write_bytes(generate_bytes(4 * MIB))
@@ -157,8 +154,7 @@ def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, dir
                 assert set(native_aio.submit_writes(descriptor, buffer, offsets)()) == {len(buffer)}
 
     with (ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack,
-          run_abortable_mount(shared_cluster, tmp_path / "busy", "--path", directory,
-                              "--allow-mmap")):
+          run_abortable_mount(shared_cluster, tmp_path / "busy", "--path", directory)):
         scanners = [stack.enter_context(subprocess.Popen([sys.executable, "-c", SCAN_PROGRAM, path],
                                                          stdout=subprocess.PIPE))
                     for _ in range(2)]
@@ -170,7 +166,6 @@ def test_asynchronous_overwrites_beside_mappings_and_appends(shared_cluster, dir
             executor.submit(overwrite_pages).result(PROGRAM_TIMEOUT_SECONDS)
 
 
-@allow_mmap
 def test_mounts_that_write_and_map_one_file_stay_current(mount, other_mount):
     initial_size = 4 * MIB
     (mount / "file").write_bytes(bytes(initial_size))

@@ -16,7 +16,7 @@ import pytest
 
 import native_aio
 from local_cluster import MIB, wait_until
-from mounts import (allow_mmap, get_errno, open_descriptor, pause_process, run_mount,
+from mounts import (get_errno, open_descriptor, pause_process, run_mount,
                     run_mount_process)
 from test_mount_expiry import CLUSTER_OPTIONS, get_cached_size
 from test_mount_liveness import MAPPING_PROGRAM, SCAN_PROGRAM, is_waiting_for_page
@@ -31,7 +31,6 @@ def send_range(descriptor, offset, length):
 
 
 @pytest.mark.root
-@allow_mmap
 def test_sendfile_returns_no_old_page_while_two_mounts_write_and_map(mount, other_mount):
     (mount / "file").write_bytes(bytes(4 * MIB))
     offset = 4 * MIB - 8
@@ -51,7 +50,6 @@ def test_sendfile_returns_no_old_page_while_two_mounts_write_and_map(mount, othe
             assert send_range(local, offset, 8) == index.to_bytes(8)
 
 
-@allow_mmap
 def test_pages_have_the_writes_before_and_after_the_mapping(mount):
     with open_descriptor(mount / "file", os.O_CREAT | os.O_RDWR) as descriptor:
         os.write(descriptor, b"old,old")
@@ -63,7 +61,6 @@ def test_pages_have_the_writes_before_and_after_the_mapping(mount):
 
 
 @pytest.mark.parametrize("keeps_mapping", [False, True], ids=["unmapped", "idle"])
-@allow_mmap
 def test_writes_are_buffered_again_after_a_mapping(mount, other_mount, keeps_mapping):
     (mount / "file").write_bytes(bytes(8))
     values = (index.to_bytes(8) for index in itertools.count(1))
@@ -96,7 +93,7 @@ def test_mapping_stays_readable_after_a_failed_write(shared_cluster, add_team, t
     team, client = add_team()
     client.write_file(f"/{team}/file", b"content")
     shared_cluster.run_command("team", "quota", team, "--bytes", "1MiB")
-    with run_mount(client, tmp_path / "mount", "--path", f"/{team}", "--allow-mmap") as mount:
+    with run_mount(client, tmp_path / "mount", "--path", f"/{team}") as mount:
         descriptor = os.open(mount / "file", os.O_RDWR)
         try:
             with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
@@ -112,8 +109,8 @@ def test_mapping_stays_readable_after_a_failed_write(shared_cluster, add_team, t
 def test_page_fault_fails_after_the_loss_of_a_lock(memory_cluster, tmp_path):
     memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"session.timeout": "2s"})
     memory_cluster.write_file("/file", b"content")
-    with (run_mount_process(memory_cluster, tmp_path / "paused", "--allow-mmap") as process,
-          run_mount(memory_cluster, tmp_path / "other", "--allow-mmap") as other_mount,
+    with (run_mount_process(memory_cluster, tmp_path / "paused") as process,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
           open_descriptor(other_mount / "file", os.O_RDWR) as successor):
         holder = os.open(tmp_path / "paused/file", os.O_RDWR | os.O_SYNC)
         try:
@@ -134,8 +131,8 @@ def test_size_does_not_expose_the_zeros_of_the_last_page(memory_cluster, tmp_pat
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)
     size = 16 * MIB + 1
     memory_cluster.write_file("/file", b"x" * size)
-    with (run_mount(memory_cluster, tmp_path / "mount", "--allow-mmap") as mount,
-          run_mount(memory_cluster, tmp_path / "other", "--allow-mmap") as other_mount,
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
+          run_mount(memory_cluster, tmp_path / "other") as other_mount,
           subprocess.Popen([sys.executable, "-c", MAPPING_PROGRAM, mount / "file"],
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
           open_descriptor(mount / "file", os.O_RDONLY) as descriptor,
@@ -161,7 +158,7 @@ def test_page_read_does_not_queue_behind_asynchronous_writes(memory_cluster, tmp
     chunkservers = memory_cluster.get_nodes(role="chunkserver")
     write_flags = os.O_CREAT | os.O_WRONLY | os.O_DIRECT | os.O_SYNC
     buffer = ctypes.create_string_buffer(1)
-    with (run_mount(memory_cluster, tmp_path / "mount", "--allow-mmap") as mount,
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount,
           open_descriptor(mount / "sparse", os.O_CREAT | os.O_RDWR) as sparse,
           open_descriptor(mount / "file", write_flags) as file,
           ThreadPoolExecutor(1) as executor):

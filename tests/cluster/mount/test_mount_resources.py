@@ -10,11 +10,10 @@ from pathlib import Path
 import pytest
 
 from local_cluster import KIB, MIB, generate_bytes
-from mounts import allow_mmap, open_descriptor, run_mount_process, run_program
+from mounts import open_descriptor, run_mount_process, run_program
 
 
 @pytest.mark.root
-@allow_mmap
 def test_program_runs_through_an_overlay(mount, tmp_path):
     shutil.copy("/bin/echo", mount)
     for name in ("empty", "overlay"):
@@ -24,7 +23,6 @@ def test_program_runs_through_an_overlay(mount, tmp_path):
 
 
 @pytest.mark.root
-@allow_mmap
 def test_overlay_copies_files_up(mount, tmp_path):
     content = generate_bytes(MIB + 1)
     for name in ("appended", "changed", "renamed"):
