@@ -55,10 +55,8 @@ MasterOptions AddDerivedSettings(MasterOptions options) {
 }
 
 // The fetched state can have the size of the whole budget.
-bool CanHoldSecondState(const MetadataState& state, const MasterOptions& options) {
-  const metadata::MemoryLimits limits = options.GetMemoryLimits();
-  return !options.request_restart ||
-         state.GetMemoryBudget(limits).GetClusterBytes() < limits.cluster_bytes / 4;
+bool CanHoldSecondState(const MetadataState& state, const metadata::MemoryLimits& limits) {
+  return state.GetMemoryBudget(limits).GetClusterBytes() < limits.cluster_bytes / 4;
 }
 
 RpcClientOptions MakeClientOptions(const ClusterKeys& keys, const MasterOptions& options,
@@ -94,8 +92,11 @@ struct Master::Components {
                .host_bandwidth = options.bandwidth.host_bandwidth,
                .max_retained_log_bytes = options.memory_bytes / kRetainedLogMemoryDivisor,
                .rack = options.rack,
-               .can_hold_second_state = [this,
-                                         &options] { return CanHoldSecondState(state, options); },
+               .can_hold_second_state =
+                   [this, &options] {
+                     return !options.request_restart ||
+                            CanHoldSecondState(state, settings.GetMemoryLimits());
+                   },
                .request_restart = options.request_restart,
                .recovered_state = options.recovered_state}),
         log(runtime, paxos, state, liveness, settings.GetSettings().trash_lifetime),
@@ -162,7 +163,7 @@ Task<absl::Status> Master::Start() {
   components_->team_load.Start();
   components_->compactor.Start();
   runtime_.Spawn(MaintainParity(runtime_, components_->controller, components_->log.GetState(),
-                                options_.settings));
+                                components_->settings.GetSettings()));
   co_return absl::OkStatus();
 }
 
