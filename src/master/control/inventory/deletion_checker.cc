@@ -15,6 +15,13 @@ using enum DeletionBlocker;
 constexpr uint32_t kPageSize = 1024;
 constexpr double kNearlyFullFraction = 0.9;
 
+// Returns null unless the chunk exists, has the copy count one and is in a committed stripe.
+const Stripe* FindStripeOfSingleCopy(const ClusterState& state, ChunkId chunk_id) {
+  const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
+  if (record == nullptr || !record->is_single_copy) return nullptr;
+  return state.GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+}
+
 }  // namespace
 
 std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, ChunkId chunk_id,
@@ -28,9 +35,12 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
   if (kind == RemovalKind::kFile) {
     if (const auto blocker = FindDiskBlocker(disk)) return blocker;
     // Only a trim records a length. The chunk then keeps its verified replicas.
-    const bool is_urgent = deletion.length != 0 &&
-                           state.GetChunks().FindChunk(chunk_id) != nullptr && IsNearlyFull(disk);
     const DeletionDelayTracker& delays = context_.deletion_delay_tracker;
+    // After a rollback of the masters, a single copy has parity only if they know its stripe.
+    const Stripe* stripe = FindStripeOfSingleCopy(state, chunk_id);
+    const bool is_urgent = deletion.length != 0 &&
+                           state.GetChunks().FindChunk(chunk_id) != nullptr && IsNearlyFull(disk) &&
+                           (stripe == nullptr || stripe->commit_log_index <= delays.GetDueIndex());
     if (deletion.log_index > (is_urgent ? delays.GetShortDueIndex() : delays.GetDueIndex()))
       return kDelay;
   }
@@ -44,11 +54,7 @@ std::optional<DeletionBlocker> DeletionChecker::FindBlocker(DiskIndex disk, Chun
     return std::nullopt;
   }
   if (IsChunkAtRisk(chunk_id)) return kMissingRedundancy;
-  // A dead disk adds nothing to the spread, and a full one may have to make room for its moves.
-  const ServerTable& servers = state.GetServers();
-  const bool requires_spread =
-      servers.IsDiskAvailable(disk) && (servers.GetDisk(disk).is_draining || !IsNearlyFull(disk));
-  if (IsColdStripeAtRisk(chunk_id, requires_spread)) return kMissingRedundancy;
+  if (IsColdStripeAtRisk(disk, chunk_id)) return kMissingRedundancy;
   if (!IsChunkVerified(disk, chunk_id, deletion)) return kVerification;
   return std::nullopt;
 }
@@ -183,16 +189,23 @@ bool DeletionChecker::IsChunkAtRisk(ChunkId chunk_id) const {
              .redundancy > Redundancy::kSurplus;
 }
 
-bool DeletionChecker::IsColdStripeAtRisk(ChunkId chunk_id, bool requires_spread) const {
-  if (!context_.GetChunks().FindChunk(chunk_id)->is_single_copy) return false;
-  const Stripe* stripe =
-      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+bool DeletionChecker::IsColdStripeAtRisk(DiskIndex disk, ChunkId chunk_id) const {
+  const Stripe* stripe = FindStripeOfSingleCopy(context_.GetState(), chunk_id);
   if (stripe == nullptr) return false;
   ColdLayout layout(context_.GetCatalog(), *stripe);
-  return !std::ranges::all_of(stripe->chunk_ids, [&](ChunkId member_id) {
+  bool is_spread = true;
+  for (const ChunkId member_id : stripe->chunk_ids) {
     const DiskList disks = ListGoodDisks(context_, member_id);
-    return !disks.empty() && (!requires_spread || layout.AddMember(disks));
-  });
+    if (disks.empty()) return true;
+    if (member_id != chunk_id) is_spread &= layout.AddMember(disks);
+  }
+  const bool has_position = ColdLayout(layout).AddMember(ListGoodDisks(context_, chunk_id));
+  // A dead disk adds nothing to the spread.
+  const ServerTable& servers = context_.GetServers();
+  if ((is_spread && has_position) || !servers.IsDiskAvailable(disk)) return false;
+  // A full disk may have to make room for the moves, but keeps a replica that improves the spread.
+  return servers.GetDisk(disk).is_draining || !IsNearlyFull(disk) ||
+         (!has_position && layout.AddMember({&disk, 1}));
 }
 
 }  // namespace rackfs

@@ -59,8 +59,9 @@ class DeletionChecker {
   DeletionBlocker ExplainUnscheduledReplica(ChunkId chunk_id) const;
   bool MayMasterLackCompaction(ChunkId chunk_id, const PendingDeletion& deletion) const;
   bool IsChunkAtRisk(ChunkId chunk_id) const;
-  // True if the chunk has the copy count one, and its stripe lacks a member or its spread.
-  bool IsColdStripeAtRisk(ChunkId chunk_id, bool requires_spread) const;
+  // True if the chunk has the copy count one, and its stripe lacks a member, or a spread for which
+  // the unlisted replica on `disk` has to stay.
+  bool IsColdStripeAtRisk(DiskIndex disk, ChunkId chunk_id) const;
   bool IsChunkVerified(DiskIndex disk, ChunkId chunk_id, const PendingDeletion& deletion) const;
 
   LeaderContext& context_;
