@@ -82,7 +82,11 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
 
 const std::initializer_list<const char*> kLevel5FieldNames = {
     // One name for each line, in alphabetical order.
+    "rackfs.proto.CommitStripe.further_stripes",
+    "rackfs.proto.CommitStripe.release",
     "rackfs.proto.Remove.expected_version",
+    "rackfs.proto.RemoveStripe.holds_members",
+    "rackfs.proto.RemoveStripe.release",
     "rackfs.proto.Rename.expected_destination_version",
     "rackfs.proto.Undelete.recovery_time_unix_ms",
 };

@@ -31,18 +31,13 @@ void ChunkClasses::UseMap::AddUse(ChunkSlot slot, Use use) {
 }
 
 TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {
-  if (regrouped_chunk_ids_.contains(chunk_id) || endangered_chunk_ids_.contains(chunk_id))
-    return TargetClass::kStandard;
+  if (endangered_chunk_ids_.contains(chunk_id)) return TargetClass::kStandard;
   const Use use = uses_.GetUse(GetChunkSlot(chunk_id));
   if (use == Use::kStandard) return TargetClass::kStandard;
   return use == Use::kCold ? TargetClass::kCold : TargetClass::kUnchanged;
 }
 
 void ChunkClasses::SetUses(UseMap uses) { uses_ = std::move(uses); }
-
-void ChunkClasses::SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids) {
-  regrouped_chunk_ids_ = std::move(chunk_ids);
-}
 
 void ChunkClasses::SetEndangeredChunks(absl::btree_set<ChunkId> chunk_ids) {
   endangered_chunk_ids_ = std::move(chunk_ids);

@@ -45,9 +45,6 @@ class ChunkClasses {
   TargetClass GetTargetClass(ChunkId chunk_id) const;
 
   void SetUses(UseMap uses);
-  // The chunks are to have three copies for a while, so that they can join other stripes.
-  void SetRegroupedChunks(absl::btree_set<ChunkId> chunk_ids);
-  const absl::btree_set<ChunkId>& GetRegroupedChunks() const { return regrouped_chunk_ids_; }
 
   // The chunks are to have three copies, because their stripes have lost too many members.
   void SetEndangeredChunks(absl::btree_set<ChunkId> chunk_ids);
@@ -56,8 +53,6 @@ class ChunkClasses {
   proto::ColdStatus status;
   // The start of the survey from which its counts are.
   std::optional<TimePoint> survey_time;
-  // DiskCatalog::GetZoneVersion() at that start, unless a cold stripe might not survive a zone.
-  std::optional<uint64_t> spread_zone_version;
   // Of the latest GetClusterStatusRequest.starts_encoding.
   TimePoint request_time = TimePoint::min();
   // A replica of a chunk with one copy has changed since the start of the latest survey.
@@ -66,10 +61,17 @@ class ChunkClasses {
   absl::btree_set<ChunkId> remainder_chunk_ids;
   // The standard stripes that are to be replaced, because they keep members from becoming cold.
   absl::btree_set<StripeId> vacated_stripe_ids;
+  // The members of cold stripes that have three copies again, and now need a standard stripe.
+  absl::btree_set<ChunkId> restored_chunk_ids;
+  // False if parity.enable or the number of servers rules out standard stripes.
+  bool has_standard_parity = true;
+  // The cold stripes that are to be replaced together with others.
+  absl::btree_set<StripeId> regrouped_stripe_ids;
+  // Those of them whose members are to have three copies, so that they can join other stripes.
+  absl::btree_set<StripeId> dissolved_stripe_ids;
 
  private:
   UseMap uses_;
-  absl::btree_set<ChunkId> regrouped_chunk_ids_;
   absl::btree_set<ChunkId> endangered_chunk_ids_;
 };
 

@@ -5,8 +5,9 @@
 
 #include "common/metrics.h"
 #include "master/control/placement/stripe_vacancy.h"
-#include "master/encoding/stripe_placement.h"
+#include "master/encoding/cold_moves.h"
 #include "master/encoding/stripe_reclaimer.h"
+#include "master/encoding/stripe_release.h"
 #include "metadata/queries/storage_scan.h"
 
 namespace rackfs {
@@ -17,12 +18,9 @@ constexpr Duration kSlicePause = 7ms;
 constexpr size_t kChunksPerStep = 2048;
 constexpr size_t kStripesPerStep = 8;
 constexpr size_t kMaxRemovalCount = 32;
-constexpr size_t kMaxMoveCount = 2048;
 constexpr size_t kMaxVacatedStripeCount = 16384;
 constexpr size_t kMaxEndangeredChunkCount = 1 << 20;
-
-// Cold stripes are removed only while fewer chunks than this wait for standard parity.
-constexpr size_t kMaxUnprotectedChunkCount = 4096;
+constexpr size_t kMaxRestoredChunkCount = 1 << 16;
 
 // The stripes of a team are replaced when they take this much more than full ones would, and until
 // half of that is left.
@@ -52,26 +50,41 @@ bool IsColdCandidate(LeaderTerm& term, ChunkId chunk_id) {
 }
 
 bool OccupiesColdStripe(LeaderTerm& term, ChunkId chunk_id) {
+  return term.GetContext().GetChunks().FindChunk(chunk_id)->referenced_bytes > 0 &&
+         term.GetChunkClasses().GetTargetClass(chunk_id) != TargetClass::kStandard;
+}
+
+bool NeedsStandardStripe(LeaderTerm& term, ChunkId chunk_id) {
   const ClusterState& state = term.GetContext().GetState();
-  return state.GetChunks().FindChunk(chunk_id)->referenced_bytes > 0 &&
-         (term.GetChunkClasses().GetTargetClass(chunk_id) != TargetClass::kStandard ||
-          state.DependsOnColdStripe(chunk_id));
+  const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
+  return record != nullptr && record->referenced_bytes > 0 && !record->is_single_copy &&
+         !(state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD) &&
+           OccupiesColdStripe(term, chunk_id));
 }
 
 Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
   code_ = code;
-  const uint64_t zone_version = context_.GetCatalog().GetZoneVersion();
   const TimePoint start_time = context_.GetTime();
+  classes_.has_standard_parity =
+      settings_.enable_parity && term_.GetStripeSpreads().GetCapacity().ChooseShape().has_value();
   co_await ScanFiles();
-  if (context_.IsActive()) ForgetRegroupedChunks();
   co_await CountChunks();
   co_await ExamineStripes();
   co_await removals_.Join();
   if (!context_.IsActive()) co_return ClassSurvey();
   SelectSparseStripes();
-  if (!std::ranges::includes(classes_.vacated_stripe_ids, vacated_stripe_ids_)) {
+  for (auto* stripe_ids : {&classes_.regrouped_stripe_ids, &classes_.dissolved_stripe_ids}) {
+    absl::erase_if(*stripe_ids, [&](StripeId stripe_id) {
+      return context_.GetState().GetStripes().FindStripe(stripe_id) == nullptr;
+    });
+  }
+  // A pass for the first restored chunks of a conversion would give them narrow stripes.
+  if (!std::ranges::includes(classes_.vacated_stripe_ids, vacated_stripe_ids_) ||
+      (!is_restoring_copies_ &&
+       !std::ranges::includes(classes_.restored_chunk_ids, restored_chunk_ids_))) {
     term_.GetEncodingState().is_pass_requested = true;
   }
+  classes_.restored_chunk_ids = std::move(restored_chunk_ids_);
   classes_.vacated_stripe_ids = std::move(vacated_stripe_ids_);
   classes_.SetEndangeredChunks(std::move(endangered_chunk_ids_));
   // The other fields belong to other components.
@@ -84,11 +97,8 @@ Task<ClassSurvey> ClassSurveyor::RunSurvey(std::optional<ColdCode> code) {
   status.set_bytes_to_restore(status_.bytes_to_restore());
   status.set_remainder_bytes(status_.remainder_bytes());
   status.set_stripes_to_replace(status_.stripes_to_replace());
-  status.set_crowded_stripes(status_.crowded_stripes());
   status.set_stripes_to_spread(status_.stripes_to_spread());
   classes_.survey_time = start_time;
-  const bool is_spread = !has_stripe_without_zones_ && status_.crowded_stripes() == 0;
-  classes_.spread_zone_version = is_spread ? std::optional(zone_version) : std::nullopt;
   co_return std::move(survey_);
 }
 
@@ -105,15 +115,6 @@ Task<> ClassSurveyor::ScanFiles() {
                      });
   }
   classes_.SetUses(std::move(uses));
-}
-
-void ClassSurveyor::ForgetRegroupedChunks() {
-  absl::btree_set<ChunkId> chunk_ids = classes_.GetRegroupedChunks();
-  absl::erase_if(chunk_ids, [&](ChunkId chunk_id) {
-    return context_.GetState().GetStripes().FindCommittedStripe(
-               chunk_id, proto::STORAGE_CLASS_COLD) == nullptr;
-  });
-  classes_.SetRegroupedChunks(std::move(chunk_ids));
 }
 
 Task<> ClassSurveyor::CountChunks() {
@@ -147,7 +148,6 @@ Task<> ClassSurveyor::ExamineStripes() {
       const auto entry = shard.upper_bound(cursor);
       if (entry == shard.end()) break;
       cursor = entry->first;
-      has_stripe_without_zones_ |= PredatesZones(entry->second);
       if (entry->second.IsPending()) continue;
       entry->second.IsCold() ? ExamineColdStripe(entry->second)
                              : ExamineStandardStripe(entry->second);
@@ -164,7 +164,7 @@ void ClassSurveyor::ExamineStandardStripe(const Stripe& stripe) {
   bool has_other_member = false;
   for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
     if (context_.GetChunks().FindChunk(chunk_id)->referenced_bytes == 0) continue;
-    if (stripes.IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD)) {
+    if (!NeedsStandardStripe(term_, chunk_id)) {
       has_cold_member |= classes_.GetTargetClass(chunk_id) == TargetClass::kCold;
       continue;
     }
@@ -179,18 +179,13 @@ void ClassSurveyor::ExamineStandardStripe(const Stripe& stripe) {
   if (has_other_member && settings_.enable_parity) {
     if (vacated_stripe_ids_.size() < kMaxVacatedStripeCount)
       vacated_stripe_ids_.insert(stripe.stripe_id);
-  } else if (std::ranges::all_of(stripe.GetDataChunkIds(), [&](ChunkId chunk_id) {
-               return context_.GetChunks().FindChunk(chunk_id)->referenced_bytes == 0 ||
-                      ListGoodDisks(context_, chunk_id).size() >= kReplicaCount;
-             })) {
-    removals_.Spawn(RemoveStripe(stripe.stripe_id));
+  } else {
+    removals_.Spawn(RemoveStripe(stripe.stripe_id, /*allows_no_parity=*/has_other_member));
   }
 }
 
 bool ClassSurveyor::RecordEndangeredMembers(const Stripe& stripe) {
-  const auto is_lost = [&](ChunkId id) {
-    return term_.GetTracker().GetLostChunkIds().contains(id);
-  };
+  const auto is_lost = [&](ChunkId id) { return term_.GetTracker().IsChunkAbandoned(id); };
   if (std::ranges::count_if(stripe.chunk_ids, is_lost) <= stripe.parity_count) return false;
   for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
     if (endangered_chunk_ids_.size() < kMaxEndangeredChunkCount &&
@@ -204,10 +199,9 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
   const ChunkTable& chunks = context_.GetChunks();
   status_.set_stripes(status_.stripes() + 1);
   const bool is_undecodable = RecordEndangeredMembers(stripe);
-  size_t referenced_count = 0;
-  size_t occupied_count = 0;
-  uint64_t restored_bytes = 0;
-  uint64_t unreduced_bytes = 0;
+  const bool is_dissolved = classes_.dissolved_stripe_ids.contains(stripe.stripe_id);
+  bool is_referenced = false;
+  absl::btree_set<ChunkId> occupant_ids;
   TeamId team_id = kAdministratorTeamId;
   for (const ChunkId chunk_id : stripe.chunk_ids) {
     const ChunkRecord& record = *chunks.FindChunk(chunk_id);
@@ -215,39 +209,55 @@ void ClassSurveyor::ExamineColdStripe(const Stripe& stripe) {
       status_.set_overhead_bytes(status_.overhead_bytes() + record.length);
       continue;
     }
-    ++referenced_count;
+    is_referenced = true;
     team_id = chunks.GetOwner(chunk_id);
-    if (classes_.GetRegroupedChunks().contains(chunk_id))
-      team_spaces_[team_id].is_regrouping = true;
-    if (!OccupiesColdStripe(term_, chunk_id)) continue;
-    ++occupied_count;
-    const TargetClass target = classes_.GetTargetClass(chunk_id);
     if (record.is_single_copy) status_.set_cold_bytes(status_.cold_bytes() + record.length);
-    if (target == TargetClass::kStandard) restored_bytes += record.length;
-    if (target == TargetClass::kCold && !record.is_single_copy) {
-      unreduced_bytes += record.length;
+    if (!OccupiesColdStripe(term_, chunk_id)) continue;
+    occupant_ids.insert(chunk_id);
+    if (is_dissolved) {
+      if (record.is_single_copy)
+        status_.set_bytes_to_restore(status_.bytes_to_restore() + record.length);
+    } else if (!record.is_single_copy && classes_.GetTargetClass(chunk_id) == TargetClass::kCold) {
+      status_.set_bytes_to_reduce(status_.bytes_to_reduce() + record.length);
     }
   }
-  status_.set_bytes_to_restore(status_.bytes_to_restore() + restored_bytes);
-  status_.set_bytes_to_reduce(status_.bytes_to_reduce() + unreduced_bytes);
-  if (occupied_count > 0) RequestMoves(stripe);
+  const Stripe* const stripes[] = {&stripe};
+  const bool can_release = PrepareRelease(term_, stripes, occupant_ids).ok();
+  if (!occupant_ids.empty() || !can_release) RequestMoves(stripe);
+  if (!can_release) {
+    RecordLeavingMembers(stripe, occupant_ids);
+    return;
+  }
   // The log removes a stripe without references when its last hold ends.
-  if (referenced_count == 0 || restored_bytes > 0) return;
-  if (occupied_count == 0) {
+  if (!is_referenced) return;
+  if (occupant_ids.empty() || is_undecodable || (!code_ && PredatesZones(stripe))) {
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
-    if (!term_.GetEncodingState().inactive_reason.empty() ||
-        term_.GetParityCensus().GetTotals().unprotected_count + released_chunk_count_ <
-            kMaxUnprotectedChunkCount) {
-      released_chunk_count_ += referenced_count;
-      removals_.Spawn(RemoveStripe(stripe.stripe_id));
+    if (occupant_ids.empty())
+      removals_.Spawn(RemoveStripe(stripe.stripe_id, /*allows_no_parity=*/false));
+    return;
+  }
+  if (code_) MeasureSpace(stripe, occupant_ids.size(), team_id);
+}
+
+void ClassSurveyor::RecordLeavingMembers(const Stripe& stripe,
+                                         const absl::btree_set<ChunkId>& occupant_ids) {
+  // A member without references leaves when its hold ends.
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+    const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
+    if (record.referenced_bytes == 0 || occupant_ids.contains(chunk_id)) continue;
+    const Stripe* standard_stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
+    const bool has_copies = !record.is_single_copy &&
+                            kStandardRedundancy.IsSatisfied(
+                                context_.GetCatalog().GetSpread(ListGoodDisks(context_, chunk_id)));
+    const bool needs_stripe = standard_stripe == nullptr && classes_.has_standard_parity;
+    if (has_copies && !needs_stripe) continue;
+    status_.set_bytes_to_restore(status_.bytes_to_restore() + record.length);
+    if (!has_copies) {
+      is_restoring_copies_ = true;
+    } else if (restored_chunk_ids_.size() < kMaxRestoredChunkCount) {
+      restored_chunk_ids_.insert(chunk_id);
     }
-    return;
   }
-  if (is_undecodable || (!code_ && PredatesZones(stripe))) {
-    status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
-    return;
-  }
-  if (code_) MeasureSpace(stripe, occupied_count, team_id);
 }
 
 void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, TeamId team_id) {
@@ -261,12 +271,15 @@ void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, Te
                          static_cast<double>(wasted_bytes) / static_cast<double>(stored_bytes),
                          wasted_bytes, occupied_count < stripe.GetDataChunkIds().size()};
   TeamSpace& space = team_spaces_[team_id];
-  if (!topology_.FitsStripe(stripe) || PredatesZones(stripe) ||
+  const bool is_regrouped = classes_.regrouped_stripe_ids.contains(stripe.stripe_id);
+  space.is_regrouping |= is_regrouped;
+  if (is_regrouped || !topology_.FitsStripe(stripe) || PredatesZones(stripe) ||
       GetVacancyAge(context_, stripe) >= kReplacementAge) {
     sparse.has_vacancy = true;
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);
     std::vector<SparseStripe>& selected_stripes = survey_.sparse_stripes[team_id];
-    if (selected_stripes.size() < kMaxSparseStripeCount) selected_stripes.push_back(sparse);
+    if (is_regrouped || selected_stripes.size() < kMaxSparseStripeCount)
+      selected_stripes.push_back(sparse);
     return;
   }
   space.needed_bytes += needed_bytes;
@@ -294,67 +307,16 @@ void ClassSurveyor::SelectSparseStripes() {
 }
 
 void ClassSurveyor::RequestMoves(const Stripe& stripe) {
-  RedundancyTracker& tracker = term_.GetTracker();
-  const DiskCatalog& catalog = context_.GetCatalog();
-  std::vector<std::pair<ChunkId, DiskList>> members;
-  bool is_moving = false;
-  bool has_single_copy = false;
-  for (const ChunkId chunk_id : stripe.chunk_ids) {
-    const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
-    has_single_copy |= record.is_single_copy && record.referenced_bytes > 0;
-    is_moving |= tracker.GetMoves().contains(chunk_id);
-    members.emplace_back(chunk_id, ListGoodDisks(context_, chunk_id));
-    if (members.back().second.empty()) return;
-  }
-  const auto is_movable = [&](ChunkId chunk_id) {
-    return tracker.IsChunkOrdinary(chunk_id) ||
-           (context_.GetChunks().FindChunk(chunk_id)->is_single_copy &&
-            !tracker.FindPriority(chunk_id));
-  };
-  // The members that are left without a position should be those that can move.
-  const auto movable_members = std::ranges::partition(
-      members, [&](const auto& member) { return !is_movable(member.first); });
-  std::ranges::sort(movable_members, {}, [](const auto& member) {
-    return std::pair(member.second.size(), member.first);
-  });
-  ColdLayout layout(catalog, stripe);
-  std::erase_if(members, [&](const auto& member) { return layout.AddMember(member.second); });
-  if (members.empty()) return;
-  if (has_single_copy) status_.set_crowded_stripes(status_.crowded_stripes() + 1);
-  if (is_moving || tracker.GetMoves().size() >= kMaxMoveCount) {
+  if (RequestColdMoves(term_, ColdLayout(context_.GetCatalog(), stripe), stripe.chunk_ids))
     status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
-    return;
-  }
-  for (const auto& [chunk_id, disks] : members) {
-    if (!is_movable(chunk_id)) continue;
-    // Returns the replica that one on `destination` can replace without a loss of racks or zones.
-    const auto find_source = [&](DiskIndex destination) {
-      return std::ranges::find_if(disks, [&](DiskIndex source) {
-        DiskList kept_disks = disks;
-        kept_disks.erase(std::ranges::find(kept_disks, source));
-        return !catalog.GetSpread(kept_disks).HasRack(catalog.GetDisk(destination).rack) &&
-               catalog.KeepsZones(kept_disks, source, destination);
-      });
-    };
-    const std::optional<DiskIndex> destination = ChooseColdDisk(
-        catalog, layout, [&](DiskIndex disk) { return find_source(disk) != disks.end(); },
-        std::bind_front(&Runtime::GetRandomBelow, &context_.runtime));
-    if (!destination) break;
-    layout.AddMember({&*destination, 1});
-    tracker.RequestMove(chunk_id, {*find_source(*destination), *destination});
-    term_.GetStripeSpreads().RecordCopy(chunk_id, *destination);
-    is_moving = true;
-  }
-  if (is_moving) status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
 }
 
-Task<> ClassSurveyor::RemoveStripe(StripeId stripe_id) {
+Task<> ClassSurveyor::RemoveStripe(StripeId stripe_id, bool allows_no_parity) {
   static auto& removals =
       GetCounter("rackfs_master_vacated_stripes_total",
                  "Stripes that were removed because their chunks changed class");
-  proto::ClusterCommand command;
-  command.mutable_remove_stripe()->set_stripe_id(stripe_id);
-  if ((co_await context_.Propose(std::move(command))).ok()) removals.Increment();
+  if (co_await RemoveCommittedStripe(term_, settings_, stripe_id, allows_no_parity))
+    removals.Increment();
 }
 
 }  // namespace rackfs

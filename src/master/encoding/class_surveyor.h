@@ -46,8 +46,11 @@ class ScanPacer {
 // True if the chunk is to get a cold stripe once its team has enough such chunks.
 bool IsColdCandidate(LeaderTerm& term, ChunkId chunk_id);
 
-// True if the existing chunk is to stay in its cold stripe, or cannot leave it yet.
+// True if the existing chunk is to stay in its cold stripe.
 bool OccupiesColdStripe(LeaderTerm& term, ChunkId chunk_id);
+
+// False for a chunk that is deleted, stays in a cold stripe, or still has the copy count one.
+bool NeedsStandardStripe(LeaderTerm& term, ChunkId chunk_id);
 
 // Compares the storage rules with the stored state; see docs/design/cold-class.md. It fills the
 // ChunkClasses of the term, removes the stripes that no chunk needs, and moves the replicas that
@@ -77,12 +80,11 @@ class ClassSurveyor {
     uint64_t wasted_bytes = 0;
     // A heap of the sparsest.
     std::vector<SparseStripe> stripes;
-    // Chunks are on their way to the free positions of those.
+    // A regrouping of some of its stripes is under way.
     bool is_regrouping = false;
   };
 
   Task<> ScanFiles();
-  void ForgetRegroupedChunks();
   Task<> CountChunks();
   Task<> ExamineStripes();
   bool PredatesZones(const Stripe& stripe) const {
@@ -92,10 +94,12 @@ class ClassSurveyor {
   void ExamineColdStripe(const Stripe& stripe);
   // Records the members that are left, and returns true, if too few are for decoding.
   bool RecordEndangeredMembers(const Stripe& stripe);
+  // Counts the members of the cold `stripe` that are not `occupant_ids`, and cannot leave it yet.
+  void RecordLeavingMembers(const Stripe& stripe, const absl::btree_set<ChunkId>& occupant_ids);
   void MeasureSpace(const Stripe& stripe, size_t occupied_count, TeamId team_id);
   void RequestMoves(const Stripe& stripe);
   void SelectSparseStripes();
-  Task<> RemoveStripe(StripeId stripe_id);
+  Task<> RemoveStripe(StripeId stripe_id, bool allows_no_parity);
 
   LeaderTerm& term_;
   LeaderContext& context_;
@@ -111,9 +115,9 @@ class ClassSurveyor {
   absl::btree_map<TeamId, TeamSpace> team_spaces_;
   absl::btree_set<StripeId> vacated_stripe_ids_;
   absl::btree_set<ChunkId> endangered_chunk_ids_;
-  // The chunks that have lost their parity through this survey.
-  size_t released_chunk_count_ = 0;
-  bool has_stripe_without_zones_ = false;
+  absl::btree_set<ChunkId> restored_chunk_ids_;
+  // A chunk that returns to the standard class still lacks copies.
+  bool is_restoring_copies_ = false;
 };
 
 }  // namespace rackfs

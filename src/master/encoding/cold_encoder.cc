@@ -4,8 +4,9 @@
 #include <cstdlib>
 #include <functional>
 
+#include "master/encoding/cold_moves.h"
 #include "master/encoding/encoding_job.h"
-#include "master/encoding/stripe_placement.h"
+#include "master/encoding/stripe_release.h"
 
 namespace rackfs {
 namespace {
@@ -20,11 +21,33 @@ constexpr int kQuietIntervalCount = 12;
 constexpr Duration kMaxPassDuration = 6h;
 // For this long after `wait-healthy --encoded` has asked, nothing waits for further chunks.
 constexpr Duration kRequestLifetime = 10s;
+// A job whose moves fail this often is left to a later pass.
+constexpr int kMaxMoveRoundCount = 3;
 
 bool HasPendingWork(const proto::ColdStatus& status) {
   return status.bytes_to_encode() + status.bytes_to_reduce() + status.bytes_to_restore() +
              status.stripes_to_replace() + status.stripes_to_spread() >
          0;
+}
+
+std::vector<ChunkId> ListChunkIds(std::span<const ColdPlan> plans) {
+  std::vector<ChunkId> chunk_ids;
+  for (const ColdPlan& plan : plans) {
+    for (const ColdPlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
+  }
+  return chunk_ids;
+}
+
+// Moves replicas until each chunk has a position in a stripe of `code`. That precedes the commit,
+// because from then on only the cold stripe decodes them. `term` must outlive the call.
+Task<> SpreadChunks(LeaderTerm& term, ColdCode code, std::vector<ChunkId> chunk_ids) {
+  LeaderContext& context = term.GetContext();
+  const auto is_moving = [&](ChunkId id) { return term.GetTracker().GetMoves().contains(id); };
+  for (int round = 0; round < kMaxMoveRoundCount && context.IsActive(); ++round) {
+    if (!RequestColdMoves(term, code.CreateLayout(context.GetCatalog()), chunk_ids)) break;
+    while (co_await context.Sleep(kPollInterval) && std::ranges::any_of(chunk_ids, is_moving)) {
+    }
+  }
 }
 
 }  // namespace
@@ -115,17 +138,21 @@ std::optional<ColdPlan> ColdEncoder::ListOccupants(StripeId stripe_id) const {
   const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
   if (stripe == nullptr) return std::nullopt;
   ColdPlan plan = {.replaced_stripe_id = stripe_id};
+  absl::btree_set<ChunkId> chunk_ids;
   for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
     if (!OccupiesColdStripe(term_, chunk_id)) continue;
     const DiskList disks = ListGoodDisks(context_, chunk_id);
     if (disks.empty() || running_chunk_ids_.contains(chunk_id) ||
-        !context_.GetState().IsEncodable(chunk_id) ||
-        classes_.GetTargetClass(chunk_id) == TargetClass::kStandard) {
+        !context_.GetState().IsEncodable(chunk_id)) {
       return std::nullopt;
     }
-    plan.members.push_back({chunk_id, context_.GetChunks().FindChunk(chunk_id)->length, disks});
+    plan.members.push_back(
+        {chunk_id, context_.GetChunks().FindChunk(chunk_id)->length, disks, stripe_id});
+    chunk_ids.insert(chunk_id);
   }
-  return plan.members.empty() ? std::nullopt : std::optional(std::move(plan));
+  if (chunk_ids.empty() || !PrepareRelease(term_, {&stripe, 1}, chunk_ids).ok())
+    return std::nullopt;
+  return plan;
 }
 
 Task<bool> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
@@ -165,7 +192,8 @@ Task<bool> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
       co_return false;
     }
     scanner.ScanStep(state_.GetTables(), context_.liveness.GetClusterTimeMs(), plan_chunk);
-    for (ColdPlan& plan : std::exchange(plans, {})) co_await StartJob(std::move(plan), code);
+    for (const ColdPlan& plan : std::exchange(plans, {}))
+      co_await StartJob(std::vector(1, plan), code);
   }
   co_return !is_continuation;
 }
@@ -179,76 +207,97 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_al
     ColdPlanner::Remainder remainder =
         team.planner.TakeRemainder(/*allows_regrouping=*/!term_.GetWritableSpace().is_nearly_full);
     remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
-    RegroupStripes(remainder.regrouped_stripe_ids);
-    for (ColdPlan& plan : remainder.plans) {
+    for (ColdPlanner::Regrouping& regrouping : remainder.regroupings) {
+      if (!context_.IsActive()) co_return;
+      PrepareRegrouping(regrouping);
+      if (!regrouping.plans.empty()) co_await StartJob(std::move(regrouping.plans), code);
+    }
+    for (const ColdPlan& plan : remainder.plans) {
       if (plan.replaced_stripe_id == 0 && (team.is_growing || !has_seen_all_files)) continue;
-      co_await StartJob(std::move(plan), code);
+      co_await StartJob(std::vector(1, plan), code);
     }
   }
   if (has_seen_all_files) classes_.remainder_chunk_ids = std::move(remainder_chunk_ids);
 }
 
-void ColdEncoder::RegroupStripes(std::span<const StripeId> stripe_ids) {
-  const ClusterState& state = context_.GetState();
-  absl::btree_set<ChunkId> chunk_ids = classes_.GetRegroupedChunks();
+void ColdEncoder::PrepareRegrouping(const ColdPlanner::Regrouping& regrouping) {
+  absl::btree_set<StripeId> stripe_ids = classes_.dissolved_stripe_ids;
+  stripe_ids.insert(regrouping.dissolved_stripe_ids.begin(), regrouping.dissolved_stripe_ids.end());
   uint64_t byte_count = 0;
-  for (const ChunkId chunk_id : chunk_ids) {
-    if (const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id))
-      byte_count += record->length;
-  }
   for (const StripeId stripe_id : stripe_ids) {
-    const std::optional<ColdPlan> plan = ListOccupants(stripe_id);
-    if (!plan) continue;
-    for (const ColdPlan::Member& member : plan->members) byte_count += member.length;
-    if (!throttle_.HasSpace(byte_count)) break;
-    for (const ColdPlan::Member& member : plan->members) chunk_ids.insert(member.chunk_id);
+    const Stripe* stripe = context_.GetState().GetStripes().FindStripe(stripe_id);
+    if (stripe == nullptr) continue;
+    for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
+      const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
+      if (record.referenced_bytes > 0) byte_count += record.length;
+    }
   }
-  if (chunk_ids != classes_.GetRegroupedChunks()) classes_.SetRegroupedChunks(std::move(chunk_ids));
+  if (!throttle_.HasSpace(byte_count)) return;
+  classes_.dissolved_stripe_ids = std::move(stripe_ids);
+  classes_.regrouped_stripe_ids.insert(regrouping.stripe_ids.begin(), regrouping.stripe_ids.end());
 }
 
-std::optional<uint64_t> ColdEncoder::AdmitParity(const ColdPlan& plan, const ColdCode& code) const {
-  const uint64_t parity_bytes =
-      code.parity_count * std::ranges::max(plan.members, {}, &ColdPlan::Member::length).length;
+std::optional<uint64_t> ColdEncoder::AdmitParity(std::span<const ColdPlan> plans,
+                                                 const ColdCode& code) const {
+  uint64_t parity_bytes = 0;
+  for (const ColdPlan& plan : plans) {
+    parity_bytes +=
+        code.parity_count * std::ranges::max(plan.members, {}, &ColdPlan::Member::length).length;
+  }
   // Earlier stripes free their space only after a backup, and must not fill the cluster until then.
   const uint64_t waiting_bytes =
-      plan.replaced_stripe_id != 0
+      plans.front().replaced_stripe_id != 0
           ? term_.GetParityCensus().GetTotals().held_bytes
           : classes_.status.bytes_to_reduce() / code.data_count * code.parity_count;
   if (!throttle_.HasSpace((parity_bytes + waiting_bytes) / kReplicaCount)) return std::nullopt;
   return parity_bytes / kReplicaCount;
 }
 
-Task<> ColdEncoder::StartJob(ColdPlan plan, ColdCode code) {
+Task<> ColdEncoder::StartJob(std::vector<ColdPlan> plans, ColdCode code) {
   while (context_.IsActive() && !throttle_.HasFreeSlot())
     co_await context_.Sleep(kSlotPollInterval);
   if (!co_await context_.EndSlice()) co_return;
-  for (const ColdPlan::Member& member : plan.members) planned_chunk_ids_.erase(member.chunk_id);
+  const std::vector<ChunkId> chunk_ids = ListChunkIds(plans);
+  for (const ChunkId chunk_id : chunk_ids) planned_chunk_ids_.erase(chunk_id);
   // Files may have been deleted or moved during the wait. The next pass plans the others again.
-  const StripeTable& stripes = context_.GetState().GetStripes();
-  for (const ColdPlan::Member& member : plan.members) {
-    const Stripe* stripe = stripes.FindCommittedStripe(member.chunk_id, proto::STORAGE_CLASS_COLD);
-    if (stripe != nullptr ? stripe->stripe_id != plan.replaced_stripe_id ||
-                                !OccupiesColdStripe(term_, member.chunk_id)
-                          : !IsColdCandidate(term_, member.chunk_id)) {
-      co_return;
-    }
+  const auto is_unchanged = [&](const ColdPlan::Member& member) {
+    if (member.stripe_id == 0) return IsColdCandidate(term_, member.chunk_id);
+    return context_.GetState().GetStripes().FindStripe(member.stripe_id) != nullptr &&
+           OccupiesColdStripe(term_, member.chunk_id);
+  };
+  for (const ColdPlan& plan : plans) {
+    if (!std::ranges::all_of(plan.members, is_unchanged)) co_return;
   }
-  const std::optional<uint64_t> parity_bytes = AdmitParity(plan, code);
+  const std::optional<uint64_t> parity_bytes = AdmitParity(plans, code);
   if (!parity_bytes || code.Describe() != classes_.status.code()) co_return;
-  for (const ColdPlan::Member& member : plan.members) running_chunk_ids_.insert(member.chunk_id);
-  const EncodingThrottle::JobId job_id = throttle_.AddJob(*parity_bytes, plan.members.size());
-  jobs_.Spawn(RunJob(std::move(plan), code, job_id));
+  running_chunk_ids_.insert(chunk_ids.begin(), chunk_ids.end());
+  const EncodingThrottle::JobId job_id =
+      throttle_.AddJob(*parity_bytes, plans.front().members.size());
+  jobs_.Spawn(RunJob(std::move(plans), code, job_id));
 }
 
-Task<> ColdEncoder::RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id) {
-  std::vector<ChunkId> chunk_ids;
-  chunk_ids.reserve(plan.members.size());
-  for (const ColdPlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
-  EncodingJob job(term_, throttle_, job_id,
-                  {.place_parity = [&] { return PlaceParity(plan, code); },
-                   .should_hold_replaced_members = [] { return true; }});
-  co_await job.EncodeStripe(code.Encode(), chunk_ids);
+Task<> ColdEncoder::RunJob(std::vector<ColdPlan> plans, ColdCode code,
+                           EncodingThrottle::JobId job_id) {
+  const std::vector<ChunkId> chunk_ids = ListChunkIds(plans);
+  if (plans.front().replaced_stripe_id == 0) co_await SpreadChunks(term_, code, chunk_ids);
+  (co_await EncodePlans(plans, code, job_id, {})).IgnoreError();
+  throttle_.RemoveJob(job_id);
   for (const ChunkId chunk_id : chunk_ids) running_chunk_ids_.erase(chunk_id);
+}
+
+Task<absl::Status> ColdEncoder::EncodePlans(std::span<const ColdPlan> plans, ColdCode code,
+                                            EncodingThrottle::JobId job_id,
+                                            std::vector<proto::CommitStripe> commits) {
+  if (plans.empty()) co_return co_await CommitStripes(term_, settings_, std::move(commits));
+  // Each stripe stays pending during the later ones, and is aborted if one of those fails.
+  EncodingJob job(term_, throttle_, job_id,
+                  {.place_parity = [&] { return PlaceParity(plans.front(), code); },
+                   .commit_stripe =
+                       [&](proto::CommitStripe commit) {
+                         commits.push_back(std::move(commit));
+                         return EncodePlans(plans.subspan(1), code, job_id, std::move(commits));
+                       }});
+  co_return co_await job.EncodeStripe(code.Encode(), ListChunkIds(plans.first(1)));
 }
 
 absl::StatusOr<std::vector<DiskList>> ColdEncoder::PlaceParity(const ColdPlan& plan,
@@ -256,11 +305,10 @@ absl::StatusOr<std::vector<DiskList>> ColdEncoder::PlaceParity(const ColdPlan& p
   DiskCatalog& catalog = context_.GetCatalog();
   ColdLayout layout = code.CreateLayout(catalog);
   for (const ColdPlan::Member& member : plan.members) {
-    // A replica of a new chunk is moved after the commit.
-    if (!layout.AddMember(ListGoodDisks(context_, member.chunk_id)) &&
-        plan.replaced_stripe_id != 0) {
-      return absl::AbortedError(absl::StrFormat(
-          "a replica has changed since the planning: chunk_id=%016x", member.chunk_id));
+    if (!layout.AddMember(ListGoodDisks(context_, member.chunk_id))) {
+      return absl::AbortedError(
+          absl::StrFormat("a member has no replica within the limits of the code: chunk_id=%016x",
+                          member.chunk_id));
     }
   }
   ASSIGN_OR_RETURN(const DiskList disks,

@@ -53,12 +53,18 @@ class ColdEncoder {
   // conversion. Returns true if it has seen all files.
   Task<bool> PlanChunks(Teams& teams, ColdCode code);
   Task<> PlanRemainders(Teams& teams, ColdCode code, bool has_seen_all_files);
-  // Returns the parity of `plan` in the unit of WritableSpace, or nullopt if it has to wait for
+  // Returns the parity of `plans` in the unit of WritableSpace, or nullopt if they have to wait for
   // space.
-  std::optional<uint64_t> AdmitParity(const ColdPlan& plan, const ColdCode& code) const;
-  void RegroupStripes(std::span<const StripeId> stripe_ids);
-  Task<> StartJob(ColdPlan plan, ColdCode code);
-  Task<> RunJob(ColdPlan plan, ColdCode code, EncodingThrottle::JobId job_id);
+  std::optional<uint64_t> AdmitParity(std::span<const ColdPlan> plans, const ColdCode& code) const;
+  // Has the members of the dissolved stripes restored to three copies, if there is space for them.
+  void PrepareRegrouping(const ColdPlanner::Regrouping& regrouping);
+  // One job encodes all `plans`, and commits them together.
+  Task<> StartJob(std::vector<ColdPlan> plans, ColdCode code);
+  Task<> RunJob(std::vector<ColdPlan> plans, ColdCode code, EncodingThrottle::JobId job_id);
+  // Encodes `plans`, which must outlive the call, and then commits them together with `commits`.
+  Task<absl::Status> EncodePlans(std::span<const ColdPlan> plans, ColdCode code,
+                                 EncodingThrottle::JobId job_id,
+                                 std::vector<proto::CommitStripe> commits);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const ColdPlan& plan, const ColdCode& code);
 
   LeaderTerm& term_;

@@ -44,10 +44,11 @@ Task<> CopyReducer::ExamineStripe(StripeId stripe_id) {
       std::clamp(context_.GetCatalog().GetDiskCount() / kDisksPerJob, kMinJobCount, kMaxJobCount));
 }
 
-bool CopyReducer::NeedsReduction(ChunkId chunk_id) const {
+bool CopyReducer::NeedsReduction(StripeId stripe_id, ChunkId chunk_id) const {
   const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
   return record != nullptr && !record->is_single_copy && record->referenced_bytes > 0 &&
-         term_.GetChunkClasses().GetTargetClass(chunk_id) == TargetClass::kCold;
+         term_.GetChunkClasses().GetTargetClass(chunk_id) == TargetClass::kCold &&
+         !term_.GetChunkClasses().dissolved_stripe_ids.contains(stripe_id);
 }
 
 absl::StatusOr<proto::ReduceCopies> CopyReducer::PlanReduction(StripeId stripe_id) const {
@@ -55,7 +56,7 @@ absl::StatusOr<proto::ReduceCopies> CopyReducer::PlanReduction(StripeId stripe_i
   const Stripe& stripe = *state.GetStripes().FindStripe(stripe_id);
   proto::ReduceCopies reduction;
   for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
-    if (!NeedsReduction(chunk_id)) continue;
+    if (!NeedsReduction(stripe_id, chunk_id)) continue;
     // A reduction of the others would read the whole stripe once more.
     if (state.GetStripes().ListStripesOfChunk(chunk_id).size() > 1) {
       return absl::UnavailableError("their other stripes are being replaced");
@@ -138,7 +139,8 @@ Task<> CopyReducer::ReduceStripe(proto::ReduceCopies reduction) {
   *command.mutable_reduce_copies() = reduction;
   command.mutable_reduce_copies()->clear_chunk_ids();
   for (const ChunkId chunk_id : reduction.chunk_ids()) {
-    if (NeedsReduction(chunk_id)) command.mutable_reduce_copies()->add_chunk_ids(chunk_id);
+    if (NeedsReduction(reduction.stripe_id(), chunk_id))
+      command.mutable_reduce_copies()->add_chunk_ids(chunk_id);
   }
   const int chunk_count = command.reduce_copies().chunk_ids_size();
   static auto& reductions = GetCounter("rackfs_master_reduced_chunks_total",

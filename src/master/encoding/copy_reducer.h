@@ -31,7 +31,7 @@ class CopyReducer {
   absl::StatusOr<proto::ReduceCopies> PlanReduction(StripeId stripe_id) const;
   // Returns a disk for each member, or nothing if they cannot keep the limits of the code.
   std::vector<DiskIndex> ChooseKeptDisks(const Stripe& stripe) const;
-  bool NeedsReduction(ChunkId chunk_id) const;
+  bool NeedsReduction(StripeId stripe_id, ChunkId chunk_id) const;
   Task<> ReduceStripe(proto::ReduceCopies reduction);
   Task<bool> VerifyReplica(ChunkId chunk_id, DiskIndex disk);
   double GetVerificationFraction() const;

@@ -37,7 +37,8 @@ Task<> CopyRestorer::ExamineStripe(StripeId stripe_id) {
       // The priority of its copies follows the margin.
       term_.GetTracker().RecordChunkChange(chunk_id);
     } else if (record.referenced_bytes > 0 &&
-               term_.GetChunkClasses().GetTargetClass(chunk_id) == TargetClass::kStandard &&
+               (term_.GetChunkClasses().GetTargetClass(chunk_id) == TargetClass::kStandard ||
+                term_.GetChunkClasses().dissolved_stripe_ids.contains(stripe_id)) &&
                !ListGoodDisks(context_, chunk_id).empty()) {
       command.mutable_restore_copies()->add_chunk_ids(chunk_id);
       byte_count += record.length;

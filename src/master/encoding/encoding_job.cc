@@ -56,7 +56,8 @@ Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id) {
   }
 }
 
-Task<> EncodingJob::EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids) {
+Task<absl::Status> EncodingJob::EncodeStripe(proto::StripeCode code,
+                                             std::vector<ChunkId> data_chunk_ids) {
   static auto& commits =
       GetCounter("rackfs_master_encoded_stripes_total", "Stripes that were verified and committed");
   static auto& failures =
@@ -67,11 +68,11 @@ Task<> EncodingJob::EncodeStripe(proto::StripeCode code, std::vector<ChunkId> da
   ReleaseStreams();
   if (!status.ok()) co_await RemovePendingStripe(context_, stripe_id_);
   throttle_.GetOwnedStripeIds().erase(stripe_id_);
-  throttle_.RemoveJob(job_id_);
   (status.ok() ? commits : failures).Increment();
-  if (status.ok()) co_return;
+  if (status.ok()) co_return status;
   spdlog::log(absl::IsDataLoss(status) ? spdlog::level::warn : spdlog::level::info,
               "encoding failed: {}", status.ToString());
+  co_return status;
 }
 
 DiskIndex EncodingJob::AssignServer(const DiskList& candidates) {
@@ -145,8 +146,7 @@ Task<absl::Status> EncodingJob::StartStripe(proto::StripeCode code,
 
 Task<absl::Status> EncodingJob::CompleteStripe() {
   CO_ASSIGN_OR_RETURN(parity_crc32cs_, co_await RunPhase(Phase::kEncoding, GetEncoderDisk()));
-  proto::ClusterCommand command;
-  proto::CommitStripe& commit = *command.mutable_commit_stripe();
+  proto::CommitStripe commit;
   commit.set_stripe_id(stripe_id_);
   for (size_t index = 0; index < parity_disks_.size(); ++index) {
     proto::ChunkSummary chunk;
@@ -181,8 +181,9 @@ Task<absl::Status> EncodingJob::CompleteStripe() {
     CO_RETURN_IF_ERROR(
         term_.GetStripeSpreads().CheckReplacement(stripe->GetDataChunkIds(), parity_disks_));
   }
-  commit.set_holds_replaced_members(callbacks_.should_hold_replaced_members());
-  co_return (co_await context_.Propose(std::move(command))).status();
+  ReleaseServer();
+  ReleaseStreams();
+  co_return co_await callbacks_.commit_stripe(std::move(commit));
 }
 
 Task<absl::StatusOr<EncodingJob::Checksums>> EncodingJob::RunPhase(Phase phase, DiskIndex disk) {

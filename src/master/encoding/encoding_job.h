@@ -23,8 +23,8 @@ class EncodingJob {
   struct Callbacks {
     // Returns the disks of each parity member.
     std::function<absl::StatusOr<std::vector<DiskList>>()> place_parity;
-    // Called just before the commit; see CommitStripe.holds_replaced_members.
-    std::function<bool()> should_hold_replaced_members;
+    // Commits the verified stripe; see CommitStripes().
+    std::function<Task<absl::Status>(proto::CommitStripe)> commit_stripe;
   };
 
   EncodingJob(LeaderTerm& term, EncodingThrottle& throttle, EncodingThrottle::JobId job_id,
@@ -36,9 +36,8 @@ class EncodingJob {
         computing_servers_(throttle.GetComputingServers()),
         callbacks_(std::move(callbacks)) {}
 
-  // Call it once. It removes the job from the throttle. A failed job logs its error and removes its
-  // stripe, unless the term has ended.
-  Task<> EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids);
+  // Call it once. A failed job logs its error and removes its stripe, unless the term has ended.
+  Task<absl::Status> EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids);
 
  private:
   enum class Phase { kEncoding, kVerification };

@@ -28,7 +28,7 @@ Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
   CopyRestorer restorer(*term);
   TaskGroup tasks(context.runtime);
   tasks.Spawn(rebuilder.RebuildContinuously());
-  tasks.Spawn(ReclaimStripes(*term, throttle.GetOwnedStripeIds(), settings.enable_parity));
+  tasks.Spawn(ReclaimStripes(*term, throttle.GetOwnedStripeIds(), settings));
   for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
   tasks.Spawn(cold_encoder.RunPasses());
   tasks.Spawn(reducer.ReduceContinuously());

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include <absl/container/btree_map.h>
-
+#include "master/encoding/class_surveyor.h"
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_placement.h"
 #include "master/encoding/stripe_reclaimer.h"
+#include "master/encoding/stripe_release.h"
 
 namespace rackfs {
 namespace {
@@ -36,21 +36,25 @@ StripeEncoder::StripeEncoder(LeaderTerm& term, const MasterSettings& settings,
 
 Task<> StripeEncoder::RunPasses() {
   term_.GetEncodingState().chunk_bytes = settings_.chunk_bytes;
-  TimePoint pass_time = context_.GetTime();
-  for (TimePoint complete_pass_time = pass_time; context_.IsActive();
+  planning_time_ = flush_time_ = context_.GetTime();
+  for (TimePoint complete_pass_time = flush_time_; context_.IsActive();
        co_await context_.Sleep(kPollInterval)) {
     const absl::StatusOr<StripeShape> shape = RefreshShape();
-    if (!shape.ok()) continue;
-    shape_ = *shape;
+    // Servers that are too few for new stripes may still have room for the parity of a replacement,
+    // and this shape leaves each by itself.
+    creates_stripes_ = shape.ok();
+    shape_ = shape.value_or(StripeShape{.max_data_count = 1});
+    if (!shape.ok() && !(settings_.enable_parity && context_.AllowsChanges() &&
+                         context_.GetCatalog().AcceptsNewChunks())) {
+      continue;
+    }
     const TimePoint now = context_.GetTime();
     if (std::exchange(term_.GetEncodingState().is_pass_requested, false) ||
         now - complete_pass_time >= settings_.parity_interval) {
-      complete_pass_time = pass_time = now;
+      complete_pass_time = now;
       co_await RunCompletePass();
-    } else if (now - pass_time >= settings_.parity_interval / kPassesPerInterval) {
-      pass_time = now;
-      StripePlanner planner(shape_);
-      co_await PlanUnprotectedChunks(planner);
+    } else {
+      co_await RunShortPassIfDue(/*allows_narrow_stripes=*/false);
     }
   }
   co_await jobs_.Join();
@@ -75,29 +79,74 @@ Task<> StripeEncoder::RunCompletePass() {
   StripePlanner planner(shape_);
   merge_debt_ = std::max<int64_t>(merge_debt_ - kMergedMembersPerPass, 0);
   const bool merges_stripes = merge_debt_ == 0 && throttle_.HasFreeSlot();
+  planning_time_ = context_.GetTime();
   // A plan is never divided, so stripes go first, and single chunks fill them up.
   co_await PlanReplacements(planner, merges_stripes);
+  flush_time_ = context_.GetTime();
   co_await PlanUnprotectedChunks(planner);
+  std::vector<StripePlan> replacements;
+  for (StripePlan& plan : planner.TakeRemainingPlans()) {
+    const auto has_stripe = [&](const StripePlan::Member& member) {
+      return context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id) != nullptr;
+    };
+    if (std::ranges::all_of(plan.members, has_stripe)) {
+      replacements.push_back(std::move(plan));
+    } else {
+      co_await StartJob(std::move(plan));
+    }
+  }
+  for (StripePlan& plan : replacements) {
+    co_await RunShortPassIfDue(/*allows_narrow_stripes=*/true);
+    co_await StartJob(std::move(plan));
+  }
+}
+
+Task<> StripeEncoder::RunShortPassIfDue(bool allows_narrow_stripes) {
+  const TimePoint now = context_.GetTime();
+  if (now - planning_time_ < settings_.parity_interval / kPassesPerInterval) co_return;
+  StripePlanner planner(shape_);
+  co_await PlanUnprotectedChunks(planner);
+  if (!allows_narrow_stripes || (now - flush_time_ < settings_.parity_interval &&
+                                 !term_.GetEncodingState().is_pass_requested)) {
+    co_return;
+  }
+  flush_time_ = now;
   for (StripePlan& plan : planner.TakeRemainingPlans()) co_await StartJob(std::move(plan));
 }
 
 Task<> StripeEncoder::PlanUnprotectedChunks(StripePlanner& planner) {
   const ParityCensus& census = term_.GetParityCensus();
+  planning_time_ = context_.GetTime();
+  if (!creates_stripes_) co_return;
   size_t chunk_count = 0;
   for (size_t page_index = 0; page_index < census.GetPages().size(); ++page_index) {
     if (census.GetPages()[page_index].unprotected_count == 0) continue;
     for (size_t index = 0; index < ParityCensus::kSlotsPerPage; ++index) {
       if (!context_.IsActive()) co_return;
       const auto slot = static_cast<ChunkSlot>(page_index * ParityCensus::kSlotsPerPage + index);
-      if (!census.LacksParity(slot)) continue;
-      const ChunkId chunk_id = context_.GetChunks().GetChunkId(slot);
-      co_await AddPlan(planner, {.members = ListMembers({&chunk_id, 1}), .is_required = true});
-      if (++chunk_count % kChunksPerSlice == 0) {
-        co_await context_.EndSlice();
-      } else if (chunk_count % kChunksPerStep == 0) {
-        co_await context_.EndStep();
-      }
+      if (census.LacksParity(slot))
+        co_await PlanChunk(planner, context_.GetChunks().GetChunkId(slot), chunk_count);
     }
+  }
+  // A survey can replace the set during each wait.
+  const absl::btree_set<ChunkId>& restored_ids = term_.GetChunkClasses().restored_chunk_ids;
+  for (auto entry = restored_ids.begin(); entry != restored_ids.end() && context_.IsActive();) {
+    const ChunkId chunk_id = *entry;
+    const StripeTable& stripes = context_.GetState().GetStripes();
+    if (stripes.FindCommittedStripe(chunk_id) == nullptr &&
+        stripes.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD) != nullptr) {
+      co_await PlanChunk(planner, chunk_id, chunk_count);
+    }
+    entry = restored_ids.upper_bound(chunk_id);
+  }
+}
+
+Task<> StripeEncoder::PlanChunk(StripePlanner& planner, ChunkId chunk_id, size_t& chunk_count) {
+  co_await AddPlan(planner, {.members = ListMembers({&chunk_id, 1}), .is_required = true});
+  if (++chunk_count % kChunksPerSlice == 0) {
+    co_await context_.EndSlice();
+  } else if (chunk_count % kChunksPerStep == 0) {
+    co_await context_.EndStep();
   }
 }
 
@@ -121,6 +170,8 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
       }
     }
     for (const StripeId stripe_id : stripe_ids) {
+      // The replacements can wait for slots for days, and their members have parity meanwhile.
+      co_await RunShortPassIfDue(/*allows_narrow_stripes=*/true);
       if (!context_.IsActive()) co_return;
       const Stripe* stripe = get_stripes().FindStripe(stripe_id);
       if (stripe == nullptr || stripe->IsPending()) continue;
@@ -137,15 +188,15 @@ StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe, bool merges_stri
   const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
                                   stripe.stripe_id) > stripe.parity_count;
   const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe) ||
+                           (stripe.vacancy_unix_ms && term_.GetWritableSpace().is_nearly_full) ||
                            term_.GetChunkClasses().vacated_stripe_ids.contains(stripe.stripe_id);
   if (!is_required && (!merges_stripes || 2 * data_ids.size() > shape_.max_data_count)) return {};
-  return {.members = ListMembers(data_ids), .replaced_count = 1, .is_required = is_required};
-}
-
-bool StripeEncoder::NeedsParity(ChunkId chunk_id) const {
-  const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
-  return record != nullptr && record->referenced_bytes > 0 &&
-         !context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+  StripePlan plan = {
+      .members = ListMembers(data_ids), .replaced_count = 1, .is_required = is_required};
+  absl::btree_set<ChunkId> chunk_ids;
+  for (const StripePlan::Member& member : plan.members) chunk_ids.insert(member.chunk_id);
+  const Stripe* const stripes[] = {&stripe};
+  return PrepareRelease(term_, stripes, chunk_ids).ok() ? plan : StripePlan();
 }
 
 std::vector<StripePlan::Member> StripeEncoder::ListMembers(
@@ -153,7 +204,7 @@ std::vector<StripePlan::Member> StripeEncoder::ListMembers(
   std::vector<StripePlan::Member> members;
   for (const ChunkId chunk_id : chunk_ids) {
     const ChunkRecord& record = *context_.GetChunks().FindChunk(chunk_id);
-    if (!NeedsParity(chunk_id)) continue;
+    if (!NeedsStandardStripe(term_, chunk_id)) continue;
     if (!context_.GetState().IsEncodable(chunk_id)) return {};
     const DiskList disks = ListGoodDisks(context_, chunk_id);
     if (!kStandardRedundancy.IsSatisfied(context_.GetCatalog().GetSpread(disks)) ||
@@ -175,12 +226,18 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
     co_await context_.Sleep(kSlotPollInterval);
   if (!co_await context_.EndSlice()) co_return;
   // Files may have been deleted during the wait.
-  std::erase_if(plan.members,
-                [&](const StripePlan::Member& member) { return !NeedsParity(member.chunk_id); });
+  std::erase_if(plan.members, [&](const StripePlan::Member& member) {
+    return !NeedsStandardStripe(term_, member.chunk_id);
+  });
   if (plan.members.empty()) co_return;
   const uint64_t parity_bytes =
       kStripeParityCount * std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
-  if (!throttle_.HasSpace(parity_bytes)) co_return;
+  // A replacement frees more than it takes, so one at a time may use all the remaining space.
+  const bool may_use_all_space = plan.replaced_count > 0 && jobs_.GetRunningCount() == 0;
+  if (!throttle_.HasSpace(parity_bytes) &&
+      !(may_use_all_space && parity_bytes <= term_.GetWritableSpace().byte_count)) {
+    co_return;
+  }
   for (const StripePlan::Member& member : plan.members) {
     const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id);
     if (stripe == nullptr) {
@@ -199,11 +256,14 @@ Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
   std::vector<ChunkId> chunk_ids;
   chunk_ids.reserve(plan.members.size());
   for (const StripePlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
-  EncodingJob job(
-      term_, throttle_, job_id,
-      {.place_parity = [&] { return PlaceParity(plan); },
-       .should_hold_replaced_members = [&] { return ShouldHoldReplacedMembers(plan); }});
-  co_await job.EncodeStripe(std::move(code), std::move(chunk_ids));
+  EncodingJob job(term_, throttle_, job_id,
+                  {.place_parity = [&] { return PlaceParity(plan); },
+                   .commit_stripe =
+                       [&](proto::CommitStripe commit) {
+                         return CommitStripes(term_, settings_, {std::move(commit)});
+                       }});
+  (co_await job.EncodeStripe(std::move(code), std::move(chunk_ids))).IgnoreError();
+  throttle_.RemoveJob(job_id);
 }
 
 absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePlan& plan) {
@@ -216,35 +276,6 @@ absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePla
     member_servers.push_back(GetServerSet(context_.GetCatalog(), disks));
   }
   return parity_disks;
-}
-
-bool StripeEncoder::ShouldHoldReplacedMembers(const StripePlan& plan) const {
-  const ClusterState& state = context_.GetState();
-  absl::btree_map<StripeId, const Stripe*> stripes;
-  for (const StripePlan::Member& member : plan.members) {
-    if (const Stripe* stripe = state.GetStripes().FindCommittedStripe(member.chunk_id))
-      stripes[stripe->stripe_id] = stripe;
-  }
-  const proto::BackupProgress& backup = state.GetBackupHolds().GetProgress();
-  const bool is_backup_finished = backup.finished_log_index() == backup.start_log_index();
-  bool may_be_in_backup = false;
-  uint64_t held_bytes = term_.GetParityCensus().GetTotals().held_bytes;
-  for (const auto& [stripe_id, stripe] : stripes) {
-    // A hold lasts for up to trash.lifetime.
-    if (stripe->vacancy_unix_ms &&
-        GetVacancyAge(context_, *stripe) >= kMaxVacancyAge - 24h - settings_.trash_lifetime) {
-      return false;
-    }
-    may_be_in_backup |=
-        !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index();
-    for (const ChunkId chunk_id : stripe->chunk_ids) {
-      if (state.GetChunks().GetOwner(chunk_id) == kStripeOwner)
-        held_bytes += state.GetChunks().FindChunk(chunk_id)->length;
-    }
-  }
-  const WritableSpace space = term_.GetWritableSpace();
-  return may_be_in_backup && term_.GetParityCensus().HasScannedTable() && !space.is_nearly_full &&
-         held_bytes <= space.byte_count / kWritableSpaceDivisor;
 }
 
 }  // namespace rackfs

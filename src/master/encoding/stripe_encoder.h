@@ -24,28 +24,34 @@ class StripeEncoder {
   absl::StatusOr<StripeShape> RefreshShape();
   // Also replaces stripes, and starts those that are not full.
   Task<> RunCompletePass();
+  // Plans only the chunks without parity, if a tenth of parity.interval has passed since they were
+  // last planned. With `allows_narrow_stripes`, it starts those that are not full too, when due.
+  Task<> RunShortPassIfDue(bool allows_narrow_stripes);
   Task<> PlanUnprotectedChunks(StripePlanner& planner);
+  // `chunk_count` counts the calls of one pass.
+  Task<> PlanChunk(StripePlanner& planner, ChunkId chunk_id, size_t& chunk_count);
   Task<> PlanReplacements(StripePlanner& planner, bool merges_stripes);
   // The result is empty if the stripe is to stay.
   StripePlan PlanReplacement(const Stripe& stripe, bool merges_stripes) const;
-  // False for a chunk that is deleted, or that a cold stripe protects.
-  bool NeedsParity(ChunkId chunk_id) const;
   // Omits the chunks that need no parity. The result is empty if another cannot be encoded now.
   std::vector<StripePlan::Member> ListMembers(std::span<const ChunkId> chunk_ids) const;
   Task<> AddPlan(StripePlanner& planner, StripePlan plan);
   Task<> StartJob(StripePlan plan);
   Task<> RunJob(StripePlan plan, EncodingThrottle::JobId job_id);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const StripePlan& plan);
-  // True if the parity and vacant members that `plan` replaces are to be held for a backup.
-  bool ShouldHoldReplacedMembers(const StripePlan& plan) const;
 
   LeaderTerm& term_;
   LeaderContext& context_;
   const MasterSettings& settings_;
   EncodingThrottle& throttle_;
   TaskGroup jobs_;
+  // When the chunks without parity were last planned, and when all of them last got their job.
+  TimePoint planning_time_;
+  TimePoint flush_time_;
   // Of the current pass.
   StripeShape shape_;
+  // False if it only replaces stripes.
+  bool creates_stripes_ = false;
   // The members that merges have rewritten beyond their allowance. Merges wait until it is zero.
   int64_t merge_debt_ = 0;
 };

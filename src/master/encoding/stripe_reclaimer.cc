@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <climits>
+#include <functional>
+#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "common/metrics.h"
 #include "master/encoding/encoding_job.h"
-#include "master/encoding/stripe_placement.h"
+#include "master/encoding/encoding_throttle.h"
+#include "master/encoding/stripe_release.h"
 
 namespace rackfs {
 namespace {
@@ -19,11 +22,21 @@ constexpr Duration kScanInterval = 250ms;
 constexpr size_t kStripesPerSlice = 32;
 constexpr size_t kMaxRemovalCount = 32;
 
-// True if the disks have confirmed that they lack every replica, as after a restore of the masters.
-bool IsDeletedEverywhere(const LeaderContext& context, ChunkId chunk_id) {
-  return std::ranges::all_of(context.GetChunks().GetReplicas(chunk_id), [](const Replica& replica) {
-    return replica.state == ReplicaState::kMissing;
-  });
+// The heartbeats show freed space well within this time.
+constexpr Duration kMinShortageDuration = 3s;
+// A cluster without space frees this many chunks at a time, or one replica for each disk if that is
+// more. The encoder then has the space for a replacement.
+constexpr uint64_t kMinFreedChunkCount = 2 * kWritableSpaceDivisor * kStripeParityCount;
+constexpr size_t kSampledDeletionCount = 64;
+
+// True if full disks keep the cluster from accepting chunks, even if all silent servers return.
+bool IsOutOfSpace(const DiskCatalog& catalog) {
+  const auto accepts_chunks = [&](size_t rack_count, size_t zone_count) {
+    return kStandardRedundancy.HasEnoughRacks(rack_count) &&
+           RedundancyPolicy::HasEnoughZones(zone_count, catalog.GetZoneCount());
+  };
+  return accepts_chunks(catalog.GetRackInServiceCount(), catalog.GetZoneInServiceCount()) &&
+         !accepts_chunks(catalog.GetRackWithSpaceCount(), catalog.GetZoneWithSpaceCount());
 }
 
 size_t CountVacantMembers(const LeaderContext& context, const Stripe& stripe) {
@@ -32,22 +45,33 @@ size_t CountVacantMembers(const LeaderContext& context, const Stripe& stripe) {
   });
 }
 
+// Includes the parity.
+uint64_t CountVacantBytes(const LeaderContext& context, const Stripe& stripe) {
+  uint64_t byte_count = 0;
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    if (context.GetChunks().GetOwner(chunk_id) == kStripeOwner)
+      byte_count += context.GetChunks().FindChunk(chunk_id)->length;
+  }
+  return byte_count;
+}
+
 class StripeReclaimer {
  public:
   StripeReclaimer(LeaderTerm& term, const absl::btree_set<StripeId>& owned_stripe_ids,
-                  bool is_encoding_enabled)
+                  const MasterSettings& settings)
       : term_(term),
         context_(term.GetContext()),
         outages_(term.GetTracker().GetStripeOutages()),
         owned_stripe_ids_(owned_stripe_ids),
-        is_encoding_enabled_(is_encoding_enabled),
+        settings_(settings),
         removals_(context_.runtime) {}
 
   Task<> ReclaimContinuously() {
     while (co_await context_.Sleep(kScanInterval)) {
       if (!context_.AllowsChanges()) continue;
       co_await AbortUnownedStripes();
-      co_await RemoveVacantStripes();
+      co_await RemoveOverdueStripes();
+      co_await FreeSpace();
       co_await RemoveUndecodableStripes();
       co_await removals_.Join();
     }
@@ -72,32 +96,63 @@ class StripeReclaimer {
     }
   }
 
-  Task<> RemoveVacantStripes() {
-    if (GetStripes().GetVacancies().empty()) co_return;
-    const bool is_nearly_full = term_.GetWritableSpace().is_nearly_full;
-    const bool has_enough_servers =
-        term_.GetStripeSpreads().GetCapacity().ChooseShape().has_value();
+  // Calls `visit_stripe` for the stripes with a vacancy, oldest first, until it returns false.
+  Task<> VisitVacantStripes(std::function<bool(const Stripe&)> visit_stripe) {
     for (std::pair<int64_t, StripeId> cursor = {INT64_MIN, 0}; context_.IsActive();) {
       const auto entry = GetStripes().GetVacancies().upper_bound(cursor);
       if (entry == GetStripes().GetVacancies().end()) break;
       cursor = *entry;
-      const Stripe& stripe = *GetStripes().FindStripe(cursor.second);
-      const bool is_urgent = is_nearly_full || GetVacancyAge(context_, stripe) >= kRemovalAge;
-      if (!is_urgent && is_encoding_enabled_ && has_enough_servers) break;
-      // Files depend on it, so it can only be replaced.
-      if (stripe.IsCold()) {
-        co_await EndStripe();
-        continue;
-      }
-      // Servers may return, so a cluster that has lost too many keeps most of its parity.
-      const bool is_wasteful = is_encoding_enabled_ ? 2 * CountVacantMembers(context_, stripe) >=
-                                                          stripe.GetDataChunkIds().size()
-                                                    : HasExcessVacancy(context_, stripe);
-      if ((is_urgent || is_wasteful) && !IsNeededForDecoding(stripe)) {
-        removals_.Spawn(RemoveStripe(stripe.stripe_id));
+      if (!visit_stripe(*GetStripes().FindStripe(cursor.second))) break;
+      co_await EndStripe();
+    }
+  }
+
+  Task<> RemoveOverdueStripes() {
+    return VisitVacantStripes([this](const Stripe& stripe) {
+      const bool is_overdue = GetVacancyAge(context_, stripe) >= kRemovalAge;
+      if (!is_overdue && settings_.enable_parity) return false;
+      if (is_overdue || HasExcessVacancy(context_, stripe)) StartRemoval(stripe);
+      return true;
+    });
+  }
+
+  // Without any space, a replacement can only follow the removal of a few stripes.
+  Task<> FreeSpace() {
+    const uint64_t target_bytes =
+        settings_.chunk_bytes * std::max<uint64_t>(kMinFreedChunkCount * kReplicaCount,
+                                                   context_.GetCatalog().GetDiskCount());
+    uint64_t freed_bytes = target_bytes;
+    if (context_.IsActive() && IsOutOfSpace(context_.GetCatalog()))
+      freed_bytes = co_await EstimateDelayedBytes(target_bytes);
+    if (freed_bytes >= target_bytes) shortage_start_time_ = context_.GetTime();
+    if (context_.GetTime() - shortage_start_time_ < kMinShortageDuration) co_return;
+    // The stripes with many vacancies free the most for the parity that they take away.
+    for (const bool requires_excess : {true, false}) {
+      const auto visit_stripe = [&](const Stripe& stripe) {
+        if (freed_bytes >= target_bytes || !IsOutOfSpace(context_.GetCatalog())) return false;
+        if (HasExcessVacancy(context_, stripe) == requires_excess && StartRemoval(stripe))
+          freed_bytes += kReplicaCount * CountVacantBytes(context_, stripe);
+        return true;
+      };
+      co_await VisitVacantStripes(visit_stripe);
+    }
+  }
+
+  // Returns a lower bound of the bytes that only gc.deletion_delay keeps, up to about `max_bytes`.
+  Task<uint64_t> EstimateDelayedBytes(uint64_t max_bytes) {
+    uint64_t byte_count = 0;
+    for (DiskIndex disk = 0; context_.IsActive() && disk < context_.GetCatalog().GetDiskCount() &&
+                             byte_count < max_bytes;
+         ++disk) {
+      if (!context_.GetCatalog().GetDisk(disk).IsInService()) continue;
+      for (const auto& [chunk_id, deletion] : context_.GetState().GetPendingDeletions(disk) |
+                                                  std::views::take(kSampledDeletionCount)) {
+        if (deletion.log_index > context_.deletion_delay_tracker.GetDueIndex())
+          byte_count += deletion.length;
       }
       co_await EndStripe();
     }
+    co_return byte_count;
   }
 
   Task<> RemoveUndecodableStripes() {
@@ -106,32 +161,27 @@ class StripeReclaimer {
       if (entry == outages_.GetMargins().end() || entry->first >= 0) break;
       cursor = *entry;
       const Stripe* stripe = GetStripes().FindStripe(cursor.second);
-      if (stripe != nullptr && !stripe->IsCold() && IsUseless(*stripe))
-        removals_.Spawn(RemoveStripe(stripe->stripe_id));
+      if (stripe != nullptr && IsUndecodable(*stripe)) StartRemoval(*stripe);
       co_await EndStripe();
     }
   }
 
-  // True if the stripe can never decode again, or could only after the return of dead servers and
-  // no file waits for that.
-  bool IsUseless(const Stripe& stripe) const {
-    const auto exceeds_parity = [&](const auto& predicate) {
-      return std::ranges::count_if(stripe.chunk_ids, predicate) > stripe.parity_count;
-    };
-    if (!exceeds_parity(
-            [&](ChunkId id) { return term_.GetTracker().GetLostChunkIds().contains(id); }))
-      return false;
-    return !IsNeededForDecoding(stripe) ||
-           exceeds_parity([&](ChunkId id) { return IsDeletedEverywhere(context_, id); });
+  // True if the stripe could decode only after the return of dead servers, if at all.
+  bool IsUndecodable(const Stripe& stripe) const {
+    const auto is_lost = [&](ChunkId id) { return term_.GetTracker().IsChunkAbandoned(id); };
+    return std::ranges::count_if(stripe.chunk_ids, is_lost) > stripe.parity_count;
   }
 
-  // True if a file depends on the stripe, or would after one more failure.
-  bool IsNeededForDecoding(const Stripe& stripe) const {
-    return !stripe.IsPending() && std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId id) {
-      return context_.GetChunks().FindChunk(id)->referenced_bytes > 0 &&
-             RedundancyPolicy::CountToleratedFailures(
-                 context_.GetCatalog().GetSpread(ListGoodDisks(context_, id))) <= 0;
-    });
+  // Returns false if the stripe has to stay. Files depend on a cold one, so it can only be
+  // replaced.
+  bool StartRemoval(const Stripe& stripe) {
+    const Stripe* const stripes[] = {&stripe};
+    if (stripe.IsCold() || stripe.IsPending() ||
+        !PrepareRelease(term_, stripes, {}, /*allows_no_parity=*/true).ok()) {
+      return false;
+    }
+    removals_.Spawn(RemoveStripe(stripe.stripe_id));
+    return true;
   }
 
   Task<> EndStripe() {
@@ -142,18 +192,21 @@ class StripeReclaimer {
   Task<> RemoveStripe(StripeId stripe_id) {
     static auto& removals = GetCounter("rackfs_master_removed_stripes_total",
                                        "Stripes that were removed without a replacement");
-    proto::ClusterCommand command;
-    command.mutable_remove_stripe()->set_stripe_id(stripe_id);
-    if ((co_await context_.Propose(std::move(command))).ok()) removals.Increment();
+    if (!co_await RemoveCommittedStripe(term_, settings_, stripe_id, /*allows_no_parity=*/true))
+      co_return;
+    removals.Increment();
+    term_.GetEncodingState().is_pass_requested = true;
   }
 
   LeaderTerm& term_;
   LeaderContext& context_;
   const StripeOutages& outages_;
   const absl::btree_set<StripeId>& owned_stripe_ids_;
-  const bool is_encoding_enabled_;
+  const MasterSettings& settings_;
   TaskGroup removals_;
   size_t examined_count_ = 0;
+  // Since then, the cluster has been out of space, and too little has awaited its deletion.
+  TimePoint shortage_start_time_ = context_.GetTime();
   // The applied index at the start of the latest scan.
   LogIndex scan_log_index_ = 0;
 };
@@ -174,8 +227,8 @@ bool HasExcessVacancy(const LeaderContext& context, const Stripe& stripe) {
 }
 
 Task<> ReclaimStripes(LeaderTerm& term, const absl::btree_set<StripeId>& owned_stripe_ids,
-                      bool is_encoding_enabled) {
-  StripeReclaimer reclaimer(term, owned_stripe_ids, is_encoding_enabled);
+                      const MasterSettings& settings) {
+  StripeReclaimer reclaimer(term, owned_stripe_ids, settings);
   co_await reclaimer.ReclaimContinuously();
 }
 

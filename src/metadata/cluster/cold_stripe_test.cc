@@ -53,14 +53,23 @@ class ColdStripeTest : public ClusterStateTest {
     return *state_.GetStripes().FindStripe(log_index_);
   }
 
-  absl::Status CommitStripe(const Stripe& stripe) {
-    std::string parities;
+  std::string FormatCommit(const Stripe& stripe) {
+    std::string text = StrFormat("stripe_id: %d", stripe.stripe_id);
     for (const ChunkId chunk_id : stripe.GetParityChunkIds()) {
       const DiskIndex disk = state_.GetChunks().GetReplicas(chunk_id).front().disk_index;
-      parities +=
-          StrFormat("parities {stored_disk_ids: %d}", state_.GetServers().GetDisk(disk).disk_id);
+      text +=
+          StrFormat(" parities {stored_disk_ids: %d}", state_.GetServers().GetDisk(disk).disk_id);
     }
-    return Apply(StrFormat("commit_stripe {stripe_id: %d %s}", stripe.stripe_id, parities));
+    return text;
+  }
+
+  absl::Status CommitStripe(const Stripe& stripe, const std::string& fields = "") {
+    return Apply(StrFormat("commit_stripe {%s %s}", FormatCommit(stripe), fields));
+  }
+
+  absl::Status RemoveStripe(const Stripe& stripe, const char* release) {
+    return Apply(
+        StrFormat("remove_stripe {stripe_id: %d release {%s}}", stripe.stripe_id, release));
   }
 
   static constexpr char kColdCode[] = "storage_class: STORAGE_CLASS_COLD max_members_per_rack: 1";
@@ -158,6 +167,43 @@ TEST_F(ColdStripeTest, SingleCopyIsTrimmedOnlyBesideAnotherGoodReplica) {
   EXPECT_THAT(GetDiskIds(parity_id), testing::ElementsAre(8, 4));
   TrimReplica(parity_id, 8, "4");
   EXPECT_THAT(GetDiskIds(parity_id), testing::ElementsAre(4));
+}
+
+TEST_F(ColdStripeTest, Level5ReleasesAMemberOnlyWithThreeHealthyCopiesAndAnotherStripe) {
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 5}"));
+  ASSERT_OK_AND_ASSIGN(const Stripe cold, StartStripe({chunk_ids_[0]}));
+  ASSERT_OK(CommitStripe(cold));
+  EXPECT_TRUE(absl::IsFailedPrecondition(RemoveStripe(cold, "healthy_disk_ids: [1, 2, 3]")));
+  ASSERT_OK_AND_ASSIGN(const Stripe standard, StartStripe({chunk_ids_[0]}, {"2, 3, 4"}, ""));
+  ASSERT_OK(CommitStripe(standard));
+  EXPECT_TRUE(absl::IsFailedPrecondition(RemoveStripe(cold, "healthy_disk_ids: [1, 2, 4]")));
+  ASSERT_OK(RemoveStripe(cold, "healthy_disk_ids: [1, 2, 3]"));
+  EXPECT_TRUE(state_.GetMemberHolds().IsHeld(chunk_ids_[0]));
+
+  EXPECT_TRUE(absl::IsFailedPrecondition(RemoveStripe(standard, "healthy_disk_ids: [1, 2, 3]")));
+  // A hold counts like a reference, but needs no other stripe.
+  DropReference(chunk_ids_[0]);
+  EXPECT_TRUE(absl::IsFailedPrecondition(RemoveStripe(standard, "allows_no_parity: true")));
+  EXPECT_OK(RemoveStripe(standard, "healthy_disk_ids: [1, 2, 3]"));
+}
+
+TEST_F(ColdStripeTest, Level5DividesAStripeOnlyInOneCommitAndHoldsItsMembers) {
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 5}"));
+  ASSERT_OK(CommitStripe(StartStripe({chunk_ids_[0], chunk_ids_[1]}).value()));
+  ASSERT_OK_AND_ASSIGN(const Stripe first, StartStripe({chunk_ids_[0]}));
+  ASSERT_OK_AND_ASSIGN(const Stripe second, StartStripe({chunk_ids_[1], chunk_ids_[2]}));
+  const auto commit_with = [&](const std::string& further_stripe) {
+    return CommitStripe(first, StrFormat("further_stripes {%s}", further_stripe));
+  };
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(CommitStripe(first, "release {healthy_disk_ids: [1, 2, 3]}")));
+  EXPECT_TRUE(absl::IsInvalidArgument(commit_with(FormatCommit(first))));
+  EXPECT_TRUE(absl::IsNotFound(commit_with("stripe_id: 1")));
+  EXPECT_EQ(state_.GetStripes().GetPendingStripeIds().size(), 2U);
+  ASSERT_OK(commit_with(FormatCommit(second)));
+  EXPECT_EQ(state_.GetStripes().GetStripeCount(), 2U);
+  EXPECT_EQ(state_.GetStripes().GetCommittedColdCount(), 2U);
+  EXPECT_TRUE(state_.GetMemberHolds().IsHeld(chunk_ids_[0]));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "metadata/cluster/cluster_state.h"
 #include "metadata/cluster/cold_spread.h"
 #include "metadata/cluster/redundancy_policy.h"
+#include "metadata/cluster/release_checks.h"
 
 namespace rackfs {
 namespace {
@@ -16,10 +17,11 @@ bool NeedsStripe(const ClusterState& state, ChunkId chunk_id, proto::StorageClas
          !state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
 }
 
-// Checks that every chunk that needs its stripe of `storage_class` still has one after a stripe of
-// `data_chunk_ids` has been committed.
+// Below feature level 5, checks that every chunk that needs its stripe of `storage_class` still has
+// one after a stripe of `data_chunk_ids` has been committed.
 absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass storage_class,
                                  const absl::btree_set<ChunkId>& data_chunk_ids) {
+  if (state.HasFeatureLevel(kFeatureLevel5)) return absl::OkStatus();
   absl::btree_set<StripeId> checked_stripe_ids;
   for (const ChunkId chunk_id : data_chunk_ids) {
     const Stripe* stripe = state.GetStripes().FindCommittedStripe(chunk_id, storage_class);
@@ -32,6 +34,22 @@ absl::Status ValidateReplacement(const ClusterState& state, proto::StorageClass 
             stripe->stripe_id, member_id));
       }
     }
+  }
+  return absl::OkStatus();
+}
+
+// Checks the data members of the committed `stripe` that are not in `kept_chunk_ids`.
+absl::Status ValidateReleases(const ClusterState& state, const Stripe& stripe,
+                              const absl::btree_set<ChunkId>& kept_chunk_ids,
+                              const proto::MemberRelease& release) {
+  const auto is_disk_healthy = [&](DiskIndex disk) {
+    return std::ranges::count(release.healthy_disk_ids(),
+                              state.GetServers().GetDisk(disk).disk_id) != 0;
+  };
+  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+    if (kept_chunk_ids.contains(chunk_id)) continue;
+    RETURN_IF_ERROR(
+        ValidateRelease(state, stripe, chunk_id, is_disk_healthy, release.allows_no_parity()));
   }
   return absl::OkStatus();
 }
@@ -114,6 +132,63 @@ absl::StatusOr<ReplicaList> ResolveParityReplicas(const ClusterState& state, Chu
       "stored_disk_ids must be a non-empty subset of the placement: chunk_id=%016x", chunk_id));
 }
 
+// A pending stripe that is ready for its commit.
+struct VerifiedStripe {
+  StripeId stripe_id = 0;
+  // These two have one element for each parity member.
+  std::vector<uint32_t> parity_crc32cs;
+  std::vector<ReplicaList> parity_replicas;
+};
+
+// `commit` is a proto::CommitStripe or one of its further stripes.
+absl::StatusOr<VerifiedStripe> ResolveCommit(const ClusterState& state, const auto& commit) {
+  const Stripe* stripe = state.GetStripes().FindStripe(commit.stripe_id());
+  if (stripe == nullptr || !stripe->IsPending()) {
+    return absl::NotFoundError(
+        absl::StrFormat("stripe is unknown or was aborted: stripe_id=%d", commit.stripe_id()));
+  }
+  if (commit.parities_size() != stripe->parity_count) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("parity count mismatch: stripe_id=%d expected_count=%d actual_count=%d",
+                        commit.stripe_id(), stripe->parity_count, commit.parities_size()));
+  }
+  VerifiedStripe result = {.stripe_id = commit.stripe_id()};
+  for (int index = 0; index < commit.parities_size(); ++index) {
+    result.parity_crc32cs.push_back(commit.parities(index).crc32c());
+    ASSIGN_OR_RETURN(
+        result.parity_replicas.emplace_back(),
+        ResolveParityReplicas(state, stripe->GetParityChunkIds()[index], commit.parities(index)));
+  }
+  if (stripe->IsCold()) RETURN_IF_ERROR(ValidateColdCommit(state, *stripe));
+  return result;
+}
+
+// Returns the stripes of `command`, or the error that refuses it.
+absl::StatusOr<std::vector<VerifiedStripe>> ValidateCommits(const ClusterState& state,
+                                                            const proto::CommitStripe& command) {
+  std::vector<VerifiedStripe> stripes;
+  ASSIGN_OR_RETURN(stripes.emplace_back(), ResolveCommit(state, command));
+  if (!state.HasFeatureLevel(kFeatureLevel5)) return stripes;
+  for (const proto::CommitStripe::FurtherStripe& commit : command.further_stripes()) {
+    ASSIGN_OR_RETURN(stripes.emplace_back(), ResolveCommit(state, commit));
+  }
+  const proto::StorageClass storage_class =
+      state.GetStripes().FindStripe(command.stripe_id())->storage_class;
+  absl::btree_set<ChunkId> chunk_ids;
+  for (const VerifiedStripe& verified_stripe : stripes) {
+    const Stripe& stripe = *state.GetStripes().FindStripe(verified_stripe.stripe_id);
+    if (stripe.storage_class != storage_class || chunk_ids.contains(stripe.chunk_ids.front())) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "a further stripe is repeated or has another class: stripe_id=%d", stripe.stripe_id));
+    }
+    chunk_ids.insert(stripe.GetDataChunkIds().begin(), stripe.GetDataChunkIds().end());
+  }
+  for (const Stripe* stripe : ListReplacedStripes(state, storage_class, chunk_ids)) {
+    RETURN_IF_ERROR(ValidateReleases(state, *stripe, chunk_ids, command.release()));
+  }
+  return stripes;
+}
+
 }  // namespace
 
 bool ClusterState::IsEncodable(ChunkId chunk_id) const {
@@ -179,49 +254,39 @@ absl::Status ClusterState::StartStripe(const proto::StartStripe& command) {
 
 absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
   RETURN_IF_ERROR(CheckNotFrozen());
-  const Stripe* pending_stripe = stripes_.FindStripe(command.stripe_id());
-  if (pending_stripe == nullptr) {
-    return absl::NotFoundError(
-        absl::StrFormat("stripe is unknown or was aborted: stripe_id=%d", command.stripe_id()));
+  if (const Stripe* stripe = stripes_.FindStripe(command.stripe_id());
+      stripe != nullptr && !stripe->IsPending()) {
+    return absl::OkStatus();
   }
-  if (!pending_stripe->IsPending()) return absl::OkStatus();
-  if (command.parities_size() != pending_stripe->parity_count) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "parity count mismatch: stripe_id=%d expected_count=%d actual_count=%d",
-        command.stripe_id(), pending_stripe->parity_count, command.parities_size()));
-  }
-  std::vector<ReplicaList> parity_replicas(command.parities_size());
-  for (int index = 0; index < command.parities_size(); ++index) {
-    ASSIGN_OR_RETURN(parity_replicas[index],
-                     ResolveParityReplicas(*this, pending_stripe->GetParityChunkIds()[index],
-                                           command.parities(index)));
-  }
-  if (pending_stripe->IsCold()) RETURN_IF_ERROR(ValidateColdCommit(*this, *pending_stripe));
-
-  Stripe stripe = ExtractStripe(command.stripe_id());
-  uint32_t parity_length = 0;
-  for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
-    parity_length = std::max<uint32_t>(parity_length, chunks_.FindChunk(chunk_id)->length);
-    const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
-    if (replaced_stripe == nullptr) continue;
-    if (command.holds_replaced_members() || stripe.IsCold()) HoldStripeForBackup(*replaced_stripe);
-    // In a backup, the single copies that stay also depend on the members that leave.
-    for (const ChunkId member_id : replaced_stripe->GetDataChunkIds()) {
-      if (stripe.IsCold() && std::ranges::count(stripe.chunk_ids, member_id) == 0) {
-        HoldChunkForBackup(member_id);
+  ASSIGN_OR_RETURN(const std::vector<VerifiedStripe> verified_stripes,
+                   ValidateCommits(*this, command));
+  for (const auto& [stripe_id, parity_crc32cs, parity_replicas] : verified_stripes) {
+    Stripe stripe = ExtractStripe(stripe_id);
+    uint32_t parity_length = 0;
+    for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+      parity_length = std::max<uint32_t>(parity_length, chunks_.FindChunk(chunk_id)->length);
+      const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
+      if (replaced_stripe == nullptr) continue;
+      if (command.holds_replaced_members() || stripe.IsCold())
+        HoldStripeForBackup(*replaced_stripe);
+      // In a backup, the single copies that stay also depend on the members that leave.
+      for (const ChunkId member_id : replaced_stripe->GetDataChunkIds()) {
+        if (stripe.IsCold() && std::ranges::count(stripe.chunk_ids, member_id) == 0) {
+          HoldChunkForBackup(member_id);
+        }
       }
+      DropStripe(replaced_stripe->stripe_id);
     }
-    DropStripe(replaced_stripe->stripe_id);
+    for (size_t index = 0; index < stripe.parity_count; ++index) {
+      const ChunkId chunk_id = stripe.GetParityChunkIds()[index];
+      chunks_.SetCommittedPrefix(chunk_id, parity_length, parity_crc32cs[index]);
+      chunks_.SetReplicas(chunk_id, parity_replicas[index]);
+      chunks_.SealChunk(chunk_id);
+    }
+    for (const ChunkId chunk_id : stripe.chunk_ids) NotifyChunkChanged(chunk_id);
+    stripe.commit_log_index = log_index_;
+    AddStripe(std::move(stripe));
   }
-  for (int index = 0; index < command.parities_size(); ++index) {
-    const ChunkId chunk_id = stripe.GetParityChunkIds()[index];
-    chunks_.SetCommittedPrefix(chunk_id, parity_length, command.parities(index).crc32c());
-    chunks_.SetReplicas(chunk_id, parity_replicas[index]);
-    chunks_.SealChunk(chunk_id);
-  }
-  for (const ChunkId chunk_id : stripe.chunk_ids) NotifyChunkChanged(chunk_id);
-  stripe.commit_log_index = log_index_;
-  AddStripe(std::move(stripe));
   return absl::OkStatus();
 }
 
@@ -229,7 +294,10 @@ absl::Status ClusterState::RemoveStripe(const proto::RemoveStripe& command) {
   RETURN_IF_ERROR(CheckNotFrozen());
   const Stripe* stripe = stripes_.FindStripe(command.stripe_id());
   if (stripe == nullptr) return absl::OkStatus();
-  if (stripe->IsCold() && !stripe->IsPending()) {
+  if (!stripe->IsPending() && HasFeatureLevel(kFeatureLevel5)) {
+    RETURN_IF_ERROR(ValidateReleases(*this, *stripe, {}, command.release()));
+    if (stripe->IsCold() || command.holds_members()) HoldStripeForBackup(*stripe);
+  } else if (!stripe->IsPending() && stripe->IsCold()) {
     for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
       if (!DependsOnColdStripe(chunk_id)) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
@@ -272,8 +340,11 @@ std::vector<std::pair<ChunkId, DiskIndex>> ClusterState::ListStagingReplicas(
 }
 
 void ClusterState::HoldStripeForBackup(const Stripe& stripe) {
+  // A later purge of the referenced members would leave the single copies of a backup undecodable.
+  const bool holds_all_members = stripe.IsCold() && HasFeatureLevel(kFeatureLevel5);
   for (const ChunkId chunk_id : stripe.chunk_ids) {
-    if (chunks_.GetOwner(chunk_id) == kStripeOwner) HoldChunkForBackup(chunk_id);
+    if (holds_all_members || chunks_.GetOwner(chunk_id) == kStripeOwner)
+      HoldChunkForBackup(chunk_id);
   }
 }
 

@@ -33,6 +33,8 @@ class ParitySpaceTest : public ParityTest {
   }
 
   void FillDisks() {
+    // The deletion of the staging replicas of the last stripes would make room.
+    GetWorld().RunFor(10s);
     for (const ServerNode* node : SelectNodes()) {
       SimulatedDisk& disk = *node->disks.front();
       disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 100 / 97;
@@ -99,9 +101,25 @@ TEST_F(ParitySpaceTest, OldVacancyEndsWithoutGapInProtection) {
   }));
 }
 
-TEST_F(ParitySpaceTest, PurgeFreesNearlyFullClusterAfterDeletionDelay) {
+TEST_F(ParitySpaceTest, PurgeFreesNearlyFullClusterWithoutGapInProtection) {
   const ChunkId chunk_id = StartWithWideStripe();
   FillDisks();
+  // These servers are too few for new stripes, but have room for one replacement.
+  for (const char* name : {"chunkserver0-0", "chunkserver1-0", "chunkserver2-0", "chunkserver3-0"})
+    cluster_->GetNode(name).disks.front()->GetConditions().capacity_bytes += 4 * kMiB;
+  GetWorld().RunFor(5s);
+  ASSERT_FALSE(FetchStatus().parity().inactive_reason().empty());
+  ASSERT_OK(Purge(small_path_));
+  EXPECT_TRUE(WaitForStatus([&](const auto& status) {
+    EXPECT_EQ(status.parity().bytes_without_parity(), 0);
+    return CountFiles(chunk_id) == 0;
+  }));
+}
+
+TEST_F(ParitySpaceTest, PurgeFreesFullClusterAfterDeletionDelay) {
+  const ChunkId chunk_id = StartWithWideStripe();
+  FillDisks();
+  ASSERT_EQ(FetchStatus().available_file_bytes(), 0U);
   ASSERT_OK(Purge(small_path_));
   GetWorld().RunFor(options_.master.control.deletion_delay + 3s);
   EXPECT_EQ(CountFiles(chunk_id), 0);

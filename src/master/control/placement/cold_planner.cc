@@ -12,6 +12,8 @@ constexpr double kMaxLengthRatio = 1.19;
 // The most space that a narrow stripe may take for each byte. Three copies with parity take 3.1.
 constexpr double kMaxSpaceRatio = 2.5;
 constexpr size_t kMaxLayoutAttemptCount = 8;
+// One job encodes the stripes of a regrouping in turn, and any failure discards them all.
+constexpr size_t kMaxRegroupedStripeCount = 4;
 
 bool AreLengthsSimilar(uint64_t min_length, uint64_t max_length) {
   return static_cast<double>(max_length) <= kMaxLengthRatio * static_cast<double>(min_length);
@@ -32,7 +34,7 @@ void ColdPlanner::AddSparseStripe(ColdPlan plan, bool is_required) {
   for (const ColdPlan::Member& member : plan.members) {
     if (group.plan.members.size() == code_.data_count || !group.layout->AddMember(member.disks)) {
       // The stripe is from another topology.
-      if (is_required) unfit_stripe_ids_.push_back(plan.replaced_stripe_id);
+      if (is_required) unfit_plans_.push_back(std::move(plan));
       return;
     }
     AddToGroup(member, group);
@@ -68,13 +70,19 @@ std::optional<ColdPlan> ColdPlanner::AddChunk(const ColdPlan::Member& member) {
 }
 
 ColdPlanner::Remainder ColdPlanner::TakeRemainder(bool allows_regrouping) {
-  Remainder remainder = {.regrouped_stripe_ids = std::exchange(unfit_stripe_ids_, {})};
+  Remainder remainder;
+  for (std::span<const ColdPlan> rest = unfit_plans_; !rest.empty();) {
+    const auto plans = rest.first(std::min(rest.size(), kMaxRegroupedStripeCount));
+    remainder.regroupings.push_back(PlanRegrouping(plans, {}));
+    rest = rest.subspan(plans.size());
+  }
+  unfit_plans_.clear();
   std::vector<Group> sparse_groups;
   std::vector<ColdPlan::Member> leftovers;
   for (Group& group : std::exchange(groups_, {})) {
     if (!group.layout) {
       leftovers.insert(leftovers.end(), group.plan.members.begin(), group.plan.members.end());
-    } else if (group.is_required && allows_regrouping) {
+    } else if (allows_regrouping) {
       sparse_groups.push_back(std::move(group));
     } else if (group.is_required) {
       remainder.plans.push_back(std::move(group.plan));
@@ -96,35 +104,78 @@ bool ColdPlanner::SavesSpace(std::span<const ColdPlan::Member> members) const {
          kMaxSpaceRatio * static_cast<double>(data_bytes);
 }
 
-// The single copies of two stripes almost never fit into one, so the emptier one is regrouped.
+// The single copies of two stripes almost never fit into one, so the emptiest are dissolved. No
+// member returns to the standard class, because it would then survive fewer failures.
 void ColdPlanner::PlanSparseStripes(std::vector<Group> groups, Remainder& remainder) const {
   std::ranges::sort(groups, {}, [](const Group& group) {
     return std::pair(group.plan.members.size(), group.plan.replaced_stripe_id);
   });
-  // The positions of each group that regrouped members will take.
-  std::vector<size_t> reserved_counts(groups.size());
-  for (size_t index = 0; index < groups.size(); ++index) {
-    Group& group = groups[index];
-    if (reserved_counts[index] > 0) continue;
-    std::vector<size_t> new_counts = reserved_counts;
-    size_t unplaced_count = group.plan.members.size();
-    for (size_t other = groups.size() - 1; other > index && unplaced_count > 0; --other) {
-      if (!AreLengthsSimilar(std::min(group.min_length, groups[other].min_length),
-                             std::max(group.max_length, groups[other].max_length))) {
+  while (!groups.empty()) {
+    const uint64_t length = groups.front().max_length;
+    std::vector<Group> batch;
+    size_t member_count = 0;
+    for (auto group = groups.begin();
+         group != groups.end() && member_count + group->plan.members.size() <=
+                                      kMaxRegroupedStripeCount * code_.data_count;) {
+      if (!AreLengthsSimilar(std::min(length, group->max_length),
+                             std::max(length, group->max_length))) {
+        ++group;
         continue;
       }
-      const size_t count = std::min(
-          unplaced_count, code_.data_count - groups[other].plan.members.size() - new_counts[other]);
-      new_counts[other] += count;
-      unplaced_count -= count;
+      member_count += group->plan.members.size();
+      batch.push_back(std::move(*group));
+      group = groups.erase(group);
     }
-    if (unplaced_count == 0) reserved_counts = std::move(new_counts);
-    if (unplaced_count == 0 || !SavesSpace(group.plan.members)) {
-      remainder.regrouped_stripe_ids.push_back(group.plan.replaced_stripe_id);
-    } else {
-      remainder.plans.push_back(std::move(group.plan));
+    const size_t dissolved_count =
+        batch.size() - (member_count + code_.data_count - 1) / code_.data_count;
+    // Only a vacancy starts a regrouping, so replacements end when deletions do.
+    if (dissolved_count == 0 || std::ranges::none_of(batch, &Group::is_required)) {
+      for (Group& group : batch) {
+        if (group.is_required) remainder.plans.push_back(std::move(group.plan));
+      }
+      continue;
+    }
+    std::vector<ColdPlan> dissolved_plans(dissolved_count);
+    for (size_t index = 0; index < dissolved_count; ++index)
+      dissolved_plans[index] = std::move(batch[index].plan);
+    // The fullest are filled first.
+    std::ranges::reverse(batch);
+    batch.resize(batch.size() - dissolved_count);
+    remainder.regroupings.push_back(PlanRegrouping(dissolved_plans, std::move(batch)));
+  }
+}
+
+ColdPlanner::Regrouping ColdPlanner::PlanRegrouping(std::span<const ColdPlan> dissolved_plans,
+                                                    std::vector<Group> groups) const {
+  Regrouping regrouping;
+  bool has_copies = true;
+  for (const ColdPlan& plan : dissolved_plans) {
+    regrouping.dissolved_stripe_ids.push_back(plan.replaced_stripe_id);
+    has_copies &= std::ranges::all_of(plan.members, [&](const ColdPlan::Member& member) {
+      return kStandardRedundancy.IsSatisfied(catalog_.GetSpread(member.disks));
+    });
+  }
+  regrouping.stripe_ids = regrouping.dissolved_stripe_ids;
+  for (const Group& group : groups) regrouping.stripe_ids.push_back(group.plan.replaced_stripe_id);
+  if (!has_copies) return regrouping;
+  for (const ColdPlan& plan : dissolved_plans) {
+    for (const ColdPlan::Member& member : plan.members) {
+      size_t index = 0;
+      for (;; ++index) {
+        if (index == groups.size()) {
+          groups.push_back({.plan = {.replaced_stripe_id = plan.replaced_stripe_id},
+                            .layout = code_.CreateLayout(catalog_)});
+        }
+        if (groups[index].plan.members.size() < code_.data_count &&
+            groups[index].layout->AddMember(member.disks)) {
+          break;
+        }
+      }
+      AddToGroup(member, groups[index]);
     }
   }
+  for (Group& group : groups) regrouping.plans.push_back(std::move(group.plan));
+  return regrouping;
 }
 
 void ColdPlanner::PlanLeftovers(std::vector<ColdPlan::Member> members, Remainder& remainder) const {

@@ -16,6 +16,8 @@ struct ColdPlan {
     uint64_t length = 0;
     // Those of its good replicas.
     DiskList disks;
+    // Its committed cold stripe, or zero.
+    StripeId stripe_id = 0;
   };
 
   std::vector<Member> members;
@@ -30,13 +32,21 @@ struct ColdPlan {
 // Lifetime: `catalog` must outlive it.
 class ColdPlanner {
  public:
+  // The replacement of several stripes in one commit.
+  struct Regrouping {
+    std::vector<StripeId> stripe_ids;
+    // Those of them whose members need three copies, so that they can join the others.
+    std::vector<StripeId> dissolved_stripe_ids;
+    // Empty until they have.
+    std::vector<ColdPlan> plans;
+  };
+
   struct Remainder {
-    // Narrow stripes that still save space.
+    // Narrow stripes that replace another, or that still save space.
     std::vector<ColdPlan> plans;
     // The chunks that are in no plan.
     std::vector<ChunkId> chunk_ids;
-    // The sparse stripes whose members are to get three copies, so that they can join others.
-    std::vector<StripeId> regrouped_stripe_ids;
+    std::vector<Regrouping> regroupings;
   };
 
   ColdPlanner(const DiskCatalog& catalog, ColdCode code) : catalog_(catalog), code_(code) {}
@@ -64,13 +74,17 @@ class ColdPlanner {
   static void AddToGroup(const ColdPlan::Member& member, Group& group);
   bool SavesSpace(std::span<const ColdPlan::Member> members) const;
   void PlanSparseStripes(std::vector<Group> groups, Remainder& remainder) const;
+  // Distributes the members of `dissolved_plans` over `groups`, and over further ones if necessary.
+  Regrouping PlanRegrouping(std::span<const ColdPlan> dissolved_plans,
+                            std::vector<Group> groups) const;
   void PlanLeftovers(std::vector<ColdPlan::Member> members, Remainder& remainder) const;
 
   const DiskCatalog& catalog_;
   const ColdCode code_;
   // Replacements come first.
   std::vector<Group> groups_;
-  std::vector<StripeId> unfit_stripe_ids_;
+  // The required stripes that the code does not allow as they are.
+  std::vector<ColdPlan> unfit_plans_;
 };
 
 }  // namespace rackfs

@@ -27,11 +27,13 @@ class ColdPlannerTest : public testing::Test {
     return plans;
   }
 
-  // Its single copies are on the first disks.
-  void AddSparseStripe(StripeId stripe_id, DiskIndex member_count, bool is_required = true) {
+  // Its single copies are on the first disks. With `has_copies`, each member has two more.
+  void AddSparseStripe(StripeId stripe_id, DiskIndex member_count, bool is_required = true,
+                       bool has_copies = false) {
     ColdPlan plan = {.replaced_stripe_id = stripe_id};
     for (DiskIndex disk = 0; disk < member_count; ++disk) {
       plan.members.push_back({++last_chunk_id_, 100, {disk}});
+      if (has_copies) plan.members.back().disks = {disk, 10 + disk, 20 + disk};
     }
     planner_.AddSparseStripe(plan, is_required);
   }
@@ -70,13 +72,29 @@ TEST_F(ColdPlannerTest, ReplacementTakesOnlyChunksThatKeepItsSpread) {
   EXPECT_THAT(planner_.TakeRemainder().chunk_ids, ElementsAre(11));
 }
 
-TEST_F(ColdPlannerTest, RegroupsTheEmptiestStripeIntoTheOthers) {
-  AddSparseStripe(1, 8);
-  AddSparseStripe(2, 7);
-  AddSparseStripe(3, 8);
-  AddSparseStripe(4, 5, /*is_required=*/false);
+TEST_F(ColdPlannerTest, RegroupsTheEmptiestStripeIntoTheOthersOnceItHasCopies) {
+  for (const bool has_copies : {false, true}) {
+    AddSparseStripe(1, 8);
+    AddSparseStripe(2, 7, /*is_required=*/true, has_copies);
+    AddSparseStripe(3, 8);
+    const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
+    EXPECT_THAT(remainder.plans, IsEmpty());
+    ASSERT_THAT(remainder.regroupings, SizeIs(1));
+    const ColdPlanner::Regrouping& regrouping = remainder.regroupings.front();
+    EXPECT_THAT(regrouping.stripe_ids, ElementsAre(2, 3, 1));
+    EXPECT_THAT(regrouping.dissolved_stripe_ids, ElementsAre(2));
+    ASSERT_THAT(regrouping.plans, SizeIs(has_copies ? 2 : 0));
+    if (!has_copies) continue;
+    EXPECT_THAT(regrouping.plans[0].members, SizeIs(12));
+    EXPECT_THAT(regrouping.plans[1].members, SizeIs(11));
+  }
+}
+
+TEST_F(ColdPlannerTest, OnlyAVacancyStartsARegrouping) {
+  AddSparseStripe(1, 2, /*is_required=*/false);
+  AddSparseStripe(2, 3, /*is_required=*/false);
   const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
-  EXPECT_THAT(remainder.regrouped_stripe_ids, ElementsAre(2));
+  EXPECT_THAT(remainder.regroupings, IsEmpty());
   EXPECT_THAT(remainder.plans, IsEmpty());
 }
 
@@ -84,16 +102,24 @@ TEST_F(ColdPlannerTest, NarrowsEveryStripeWithoutSpaceForCopies) {
   AddSparseStripe(1, 8);
   AddSparseStripe(2, 2);
   const ColdPlanner::Remainder remainder = planner_.TakeRemainder(/*allows_regrouping=*/false);
-  EXPECT_THAT(remainder.regrouped_stripe_ids, IsEmpty());
+  EXPECT_THAT(remainder.regroupings, IsEmpty());
   EXPECT_THAT(remainder.plans, SizeIs(2));
 }
 
-TEST_F(ColdPlannerTest, LoneSparseStripeIsNarrowedUnlessCopiesAreCheaper) {
-  AddSparseStripe(1, 4);
-  EXPECT_THAT(planner_.TakeRemainder().plans, SizeIs(1));
-  AddSparseStripe(2, 3);
+TEST_F(ColdPlannerTest, LoneSparseStripeIsNarrowedHoweverFewMembersItHas) {
+  for (const DiskIndex member_count : {4, 3, 1}) {
+    AddSparseStripe(1, member_count);
+    const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
+    EXPECT_THAT(remainder.plans, SizeIs(1));
+    EXPECT_THAT(remainder.regroupings, IsEmpty());
+  }
+}
+
+TEST_F(ColdPlannerTest, StripeThatExceedsTheCodeIsDissolved) {
   AddSparseStripe(3, 20);
-  EXPECT_THAT(planner_.TakeRemainder().regrouped_stripe_ids, ElementsAre(3, 2));
+  const ColdPlanner::Remainder remainder = planner_.TakeRemainder();
+  ASSERT_THAT(remainder.regroupings, SizeIs(1));
+  EXPECT_THAT(remainder.regroupings.front().dissolved_stripe_ids, ElementsAre(3));
 }
 
 }  // namespace

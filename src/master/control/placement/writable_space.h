@@ -12,8 +12,8 @@ uint64_t ComputeWritableBytes(const LeaderContext& context);
 struct WritableSpace {
   // As from ComputeWritableBytes().
   uint64_t byte_count = 0;
-  // Less than a tenth of the space of the disks in service is left for files. False while too few
-  // racks are in service, because freed space would then admit no write.
+  // Less than a tenth of the space is left for files. A silent disk counts as of its last heartbeat
+  // until it is dead. False while too few racks remain, because freed space would admit no write.
   bool is_nearly_full = false;
 };
 

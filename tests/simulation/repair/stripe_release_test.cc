@@ -1,0 +1,408 @@
+// A stripe is removed only after what replaces it exists.
+#include <ranges>
+
+#include "simulation/repair/single_copy_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterface<FeatureLevel> {
+ protected:
+  StripeReleaseTest() {
+    options_.master.control.initial_feature_level = GetParam();
+    options_.master.control.scrub_period = 24h;
+    options_.use_encryption = false;
+  }
+
+  static std::string GetPath(int file_index) { return absl::StrCat("/data/f", file_index); }
+
+  // Each file has one chunk.
+  void StartWithFiles(int file_count) {
+    StartCluster(1);
+    ASSERT_OK(Purge("/data/file"));
+    for (int index = 0; index < file_count; ++index) {
+      ASSERT_OK(WriteFile(GetPath(index)));
+      chunk_ids_[GetPath(index)] = ListChunkIds(GetPath(index)).front();
+    }
+    GetWorld().RunFor(15s);
+  }
+
+  void StartWithColdFiles(int file_count) {
+    StartWithFiles(file_count);
+    ASSERT_OK(SetRule("/data"));
+    ASSERT_TRUE(WaitForConversion());
+    GetWorld().RunFor(15s);
+  }
+
+  void StartWithEncodedFiles(int file_count) {
+    StartWithFiles(file_count);
+    ASSERT_TRUE(WaitUntil([&] { return !LacksStripe() && !HasPendingStripe(); }));
+    // Lets narrow stripes be merged.
+    GetWorld().RunFor(3 * options_.master.parity_interval);
+  }
+
+  void PurgeFile(int file_index) {
+    ASSERT_OK(Purge(GetPath(file_index)));
+    chunk_ids_.erase(GetPath(file_index));
+  }
+
+  // Leaves a quarter of the chunk referenced, and returns its id once compaction has copied that.
+  ChunkId CompactFile(int file_index) {
+    const std::string path = GetPath(file_index);
+    const ChunkId chunk_id = chunk_ids_.extract(path).mapped();
+    EXPECT_OK(client_.RunTask(client_.core->Truncate(path, kMiB / 4)));
+    EXPECT_TRUE(
+        WaitForStatus([&](const auto&) { return ListChunkIds(path).front() != chunk_id; }, 5min));
+    return chunk_id;
+  }
+
+  // True if the chunk of a file is in no committed stripe, or with `requires_cold` in no cold one.
+  bool LacksStripe(bool requires_cold = false) {
+    return std::ranges::any_of(chunk_ids_ | std::views::values, [&](ChunkId chunk_id) {
+      return FindColdStripe(chunk_id) == nullptr &&
+             (requires_cold || !GetState().GetStripes().IsCommittedMember(chunk_id));
+    });
+  }
+
+  // Checks each state of the leader that an event leaves.
+  bool KeepsStripes(Duration duration, bool requires_cold = false) {
+    const ServerNode* leader = cluster_->FindLeader();
+    LogIndex checked_index = 0;
+    const auto has_gap = [&] {
+      const LogIndex log_index = leader->master->GetLog()->GetAppliedIndex();
+      return std::exchange(checked_index, log_index) != log_index && LacksStripe(requires_cold);
+    };
+    return !GetWorld().RunUntil(has_gap, duration);
+  }
+
+  size_t CountFiles(ChunkId chunk_id) {
+    return std::ranges::count_if(ListReplicas(SelectNodes()), [&](const std::string& replica) {
+      return replica.find(absl::StrFormat("/%016x", chunk_id)) != std::string::npos;
+    });
+  }
+
+  void SetUsedPercent(const Nodes& nodes, uint64_t percent) {
+    for (const ServerNode* node : nodes) {
+      SimulatedDisk& disk = *node->disks.front();
+      disk.GetConditions().capacity_bytes = kFullDiskBytes;
+      disk.GetConditions().foreign_bytes = kFullDiskBytes * percent / 100 - disk.GetUsedBytes();
+    }
+    GetWorld().RunFor(5s);
+  }
+
+  void ChangeSetting(const std::string& key, const std::string& value) {
+    ASSERT_OK(Administer([&](auto& request) {
+      auto& entry = *request.mutable_update_settings()->add_entries();
+      entry.set_key(key);
+      entry.set_value(value);
+    }));
+  }
+
+  void ExpectFiles() {
+    for (const std::string& path : chunk_ids_ | std::views::keys)
+      EXPECT_TRUE(ReadText(path) == content_.GetView()) << path;
+  }
+
+  std::map<std::string, ChunkId> chunk_ids_;
+};
+
+INSTANTIATE_TEST_SUITE_P(FeatureLevels, StripeReleaseTest,
+                         testing::Values(kFeatureLevel4, kFeatureLevel5));
+
+TEST_P(StripeReleaseTest, LoggedTrashLifetimeDelaysTheReduction) {
+  options_.master.trash_lifetime = 5s;
+  StartCluster(kDataCount);
+  ChangeSetting("trash.lifetime", "1h");
+  CreateBackup();
+  GetWorld().RunFor(10s);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStripes());
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(CountSingleCopies(), 0U);
+  CreateBackup("next");
+  EXPECT_TRUE(WaitForConversion());
+}
+
+TEST_P(StripeReleaseTest, LastFileOfAColdStripeStaysCold) {
+  StartWithColdFiles(12);
+  for (int index = 1; index < 12; ++index) PurgeFile(index);
+  EXPECT_TRUE(KeepsStripes(2min, /*requires_cold=*/true));
+  EXPECT_EQ(FetchStatus().cold().overhead_bytes(), 6 * kMiB);
+  ExpectFiles();
+}
+
+TEST_P(StripeReleaseTest, RegroupingDividesAStripeWithoutAGap) {
+  StartWithColdFiles(36);
+  for (int index = 0; index < 36; index += 3) PurgeFile(index);
+  EXPECT_TRUE(KeepsStripes(2min, /*requires_cold=*/true));
+  ASSERT_TRUE(WaitForConversion());
+  EXPECT_LE(FetchStatus().cold().overhead_bytes(), 18 * kMiB);
+  ExpectFiles();
+}
+
+TEST_P(StripeReleaseTest, FailoverDuringARegroupingKeepsTheOldStripes) {
+  UseSlowLinks();
+  StartWithColdFiles(36);
+  for (int index = 0; index < 36; index += 3) PurgeFile(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetPendingStripeIds().size() > 1; }));
+  ASSERT_FALSE(LacksStripe(/*requires_cold=*/true));
+  RestartLeader();
+  EXPECT_TRUE(KeepsStripes(3min, /*requires_cold=*/true));
+  ASSERT_TRUE(WaitForConversion());
+  ExpectFiles();
+}
+
+TEST_P(StripeReleaseTest, NamingOfZonesDividesStripesWithoutAGap) {
+  options_.rack_count = 9;
+  StartWithColdFiles(24);
+  CutPower(SelectNodes());
+  for (ServerNode* node : SelectNodes())
+    node->zone = absl::StrCat("zone", (node->host->GetRack().back() - '0') % 3);
+  StartNodes(SelectNodes());
+  ASSERT_TRUE(KeepsStripes(3min, /*requires_cold=*/true));
+  ASSERT_TRUE(WaitForConversion());
+  for (const ChunkId chunk_id : chunk_ids_ | std::views::values)
+    EXPECT_EQ(FindColdStripe(chunk_id)->max_members_per_zone, 6);
+  ExpectFiles();
+}
+
+TEST_P(StripeReleaseTest, ReturnToTheStandardClassHasNoGapAndDoesNotWaitForTheInterval) {
+  options_.master.parity_interval = 1h;
+  StartWithColdFiles(24);
+  ASSERT_OK(SetRule("/data", ""));
+  EXPECT_TRUE(KeepsStripes(2min));
+  EXPECT_EQ(GetState().GetStripes().GetCommittedColdCount(), 0U);
+  ExpectFiles();
+}
+
+TEST_P(StripeReleaseTest, ColdStripeStaysWhileTheCopiesOfAMemberAreSilent) {
+  options_.master.enable_parity = false;
+  options_.master.control.dead_timeout = 10min;
+  StartWithColdFiles(12);
+  const ChunkId chunk_id = chunk_ids_[GetPath(0)];
+  SetRebalanceRate(0);
+  ASSERT_OK(client_.RunTask(client_.core->Rename(GetPath(0), "/restored")));
+  SetRebalanceRate(1);
+  ASSERT_TRUE(WaitUntil([&] { return CountFiles(chunk_id) == kReplicaCount; }));
+  SetRebalanceRate(0);
+  GetWorld().RunFor(1s);
+  ASSERT_NE(FindColdStripe(chunk_id), nullptr);
+  CutPower(ListHolders(chunk_id));
+  GetWorld().RunFor(10s);
+  for (int index = 1; index < 12; ++index) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  EXPECT_TRUE(ReadText("/restored") == content_.GetView());
+}
+
+TEST_P(StripeReleaseTest, ColdStripeIsSpreadAtItsCommitBesideADeadReplica) {
+  StartCluster(1);
+  ASSERT_OK(Purge("/data/file"));
+  Nodes first_nodes;
+  Nodes later_nodes;
+  for (ServerNode* node : SelectNodes()) {
+    const bool is_first = node->GetName() < "chunkserver4" && node->GetName().ends_with("-0");
+    (is_first ? first_nodes : later_nodes).push_back(node);
+  }
+  CutPower(later_nodes);
+  GetWorld().RunFor(1min);
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(48 * kMiB));
+  ASSERT_OK(WriteFile("/data/file"));
+  CutPower({first_nodes.back()});
+  first_nodes.pop_back();
+  ASSERT_TRUE(WaitForRepair(later_nodes.size() + 1));
+  StartNodes(later_nodes);
+  ASSERT_TRUE(WaitForRepair(1));
+  // Keeps the chunks on their servers until they become cold.
+  SetRebalanceRate(0);
+  ASSERT_OK(SetRule("/data"));
+  GetWorld().RunFor(5s);
+  SetRebalanceRate(1);
+  const std::vector<ChunkId> chunk_ids = ListChunkIds();
+  ASSERT_TRUE(WaitForColdStatus([&](const auto&) {
+    return std::ranges::all_of(chunk_ids, [&](ChunkId id) { return FindColdStripe(id); });
+  }));
+  CutPower(first_nodes);
+  ExpectContent();
+}
+
+TEST_P(StripeReleaseTest, RestartOfARackWithTheFreeSpaceRemovesNoStripe) {
+  options_.rack_count = 5;
+  options_.master.control.dead_timeout = 10min;
+  StartWithEncodedFiles(60);
+  SetUsedPercent(SelectNodes(), 10);
+  SetUsedPercent(SelectNodes("chunkserver0-"), 97);
+  SetUsedPercent(SelectNodes("chunkserver1-"), 97);
+  PurgeFile(0);
+  CutPower(SelectNodes("chunkserver4-"));
+  EXPECT_TRUE(KeepsStripes(30s));
+  StartNodes(SelectNodes("chunkserver4-"));
+  EXPECT_TRUE(KeepsStripes(30s));
+}
+
+TEST_P(StripeReleaseTest, NearlyFullClusterReplacesAStripeWithOneVacancy) {
+  StartWithEncodedFiles(60);
+  SetUsedPercent(SelectNodes(), 91);
+  const ChunkId purged_id = chunk_ids_[GetPath(0)];
+  PurgeFile(0);
+  EXPECT_TRUE(KeepsStripes(1min));
+  EXPECT_EQ(CountFiles(purged_id), 0U);
+}
+
+TEST_P(StripeReleaseTest, ClusterWithoutSpaceRemovesOnlyTheStripesThatMakeRoom) {
+  options_.rack_count = 3;
+  StartWithEncodedFiles(240);
+  SetUsedPercent(SelectNodes(), 97);
+  SetRebalanceRate(0);
+  const uint64_t stripe_count = GetState().GetStripes().GetStripeCount();
+  for (int index = 0; index < 240; index += 2) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  EXPECT_LT(GetState().GetStripes().GetStripeCount(), stripe_count);
+  EXPECT_GT(GetState().GetStripes().GetStripeCount(), 0U);
+  EXPECT_OK(WriteFile("/new"));
+}
+
+TEST_P(StripeReleaseTest, CompactedColdChunkOfTheBackupIsRebuilt) {
+  options_.master.compaction_interval = 2s;
+  StartWithColdFiles(12);
+  CreateBackup();
+  const ChunkId source_id = CompactFile(0);
+  GetWorld().RunFor(1min);
+  for (int index = 1; index < 12; ++index) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  const Nodes holders = ListHolders(source_id);
+  CutPower(holders);
+  for (ServerNode* node : holders) node->disks.front()->Wipe();
+  StartNodes(holders);
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(FetchStatus().chunks().lost_for_backup(), 0U);
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(30s);
+  EXPECT_TRUE(ReadText(GetPath(0)) == content_.GetView());
+}
+
+TEST_P(StripeReleaseTest, HeldColdChunkKeepsItsStripeOnlyUntilTheNextBackup) {
+  options_.master.compaction_interval = 2s;
+  StartWithColdFiles(12);
+  CreateBackup();
+  const ChunkId source_id = CompactFile(0);
+  ASSERT_OK(SetRule("/data", ""));
+  ASSERT_TRUE(WaitForConversion());
+  EXPECT_NE(FindColdStripe(source_id), nullptr);
+  CreateBackup("next");
+  EXPECT_TRUE(KeepsStripes(1min));
+  EXPECT_EQ(GetState().GetStripes().GetCommittedColdCount(), 0U);
+}
+
+TEST_P(StripeReleaseTest, OutageKeepsTheStripeOfALostChunkOfTheBackup) {
+  options_.master.compaction_interval = 2s;
+  // No merge replaces the stripe.
+  options_.master.parity_interval = 1h;
+  StartWithFiles(8);
+  proto::GetClusterStatusRequest request;
+  request.set_starts_encoding(true);
+  ASSERT_OK(client_.RunTask(client_.core->GetClusterStatus(request)).status());
+  ASSERT_TRUE(WaitUntil([&] { return !LacksStripe(); }));
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 0; index < 8; ++index) CompactFile(index);
+  SetRepairRate(0);
+  Nodes stopped_nodes = ListHolders(stripe.chunk_ids.front());
+  for (const ChunkId chunk_id : stripe.GetParityChunkIds())
+    std::ranges::copy(ListHolders(chunk_id), std::back_inserter(stopped_nodes));
+  CutPower(stopped_nodes);
+  GetWorld().RunFor(2min);
+  EXPECT_NE(GetState().GetStripes().FindStripe(stripe.stripe_id), nullptr);
+}
+
+TEST_P(StripeReleaseTest, RestoreKeepsTheStripeOfALostChunkUntilMovedMembersAreFound) {
+  options_.rack_count = 8;
+  options_.master.control.dead_timeout = 10min;
+  options_.master.control.mass_silence_fraction = 1;
+  StartWithEncodedFiles(8);
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  SetRepairRate(0);
+  // To a restored state, a member that has moved to an absent server looks like a deleted one.
+  std::vector<ChunkId> missing_ids = {stripe.chunk_ids.front()};
+  std::ranges::copy(stripe.GetParityChunkIds(), std::back_inserter(missing_ids));
+  CutPower(SelectNodes());
+  for (const ServerNode* node : SelectNodes()) {
+    for (const std::string& path : node->disks.front()->ListFiles()) {
+      for (const ChunkId chunk_id : missing_ids) {
+        if (path.starts_with(absl::StrFormat("replicas/%016x", chunk_id)))
+          ASSERT_OK(node->disks.front()->RemoveFile(path));
+      }
+    }
+  }
+  StartNodes(SelectNodes());
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().lost() > 0; }));
+  GetWorld().RunFor(30s);
+  EXPECT_NE(GetState().GetStripes().FindStripe(stripe.stripe_id), nullptr);
+}
+
+TEST_P(StripeReleaseTest, NearlyFullDisksKeepTheCopiesOfANewStripeForTheDeletionDelay) {
+  options_.master.control.deletion_delay = 5min;
+  StartCluster(kDataCount);
+  SetUsedPercent(SelectNodes(), 91);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForConversion());
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(CountDataFiles(), kDataCount * kReplicaCount);
+  GetWorld().RunFor(5min);
+  EXPECT_EQ(CountDataFiles(), kDataCount);
+}
+
+TEST_P(StripeReleaseTest, FullDiskKeepsATrimmedReplicaThatImprovesTheSpread) {
+  options_.master.control.dead_replica_retention = 10s;
+  StartColdCluster();
+  // The only writable rack has two members already.
+  std::vector<std::string> prefixes;
+  for (size_t rack = 0; rack < options_.rack_count; ++rack) {
+    const std::string prefix = absl::StrFormat("chunkserver%d-", rack);
+    if (ListReplicas(SelectNodes(prefix)).size() == 2) prefixes.push_back(prefix);
+  }
+  Nodes nodes = SelectNodes();
+  std::erase_if(nodes, [&](auto* node) { return node->GetName().starts_with(prefixes[0]); });
+  FillDisks(nodes);
+  nodes = {*std::ranges::find_if(nodes, [](auto* node) { return !ListReplicas({node}).empty(); })};
+  CutPower(nodes);
+  ASSERT_TRUE(WaitForRepair(1));
+  const DiskIndex disk =
+      GetState()
+          .GetServers()
+          .GetServer(*GetState().GetServers().FindServer(nodes.front()->GetName()))
+          .disks.front();
+  ASSERT_TRUE(WaitUntil([&] { return !GetState().GetPendingDeletions(disk).empty(); }));
+  ASSERT_FALSE(CheckSpread().ok());
+  StartNodes(nodes);
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(ListReplicas(nodes).size(), 1U);
+}
+
+TEST_P(StripeReleaseTest, NewChunkGetsParityBeforeTheWaitingReplacements) {
+  options_.rack_count = 3;
+  StartWithEncodedFiles(160);
+  SetRebalanceRate(0);
+  for (int index = 0; index < 160; index += 5) PurgeFile(index);
+  GetWorld().RunFor(2 * options_.master.parity_interval);
+  ASSERT_OK(WriteFile("/new"));
+  GetWorld().RunFor(2 * options_.master.parity_interval);
+  SetRebalanceRate(1);
+  ASSERT_TRUE(WaitForPendingStripe());
+  const ChunkId chunk_id = ListChunkIds("/new").front();
+  const StripeId first_id = *GetState().GetStripes().GetPendingStripeIds().begin();
+  ASSERT_TRUE(
+      WaitUntil([&] { return !GetState().GetStripes().ListStripesOfChunk(chunk_id).empty(); }));
+  const StripeId new_id = GetState().GetStripes().ListStripesOfChunk(chunk_id).front();
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetVacancies().empty(); }));
+  // The id of a stripe is the log index of its start.
+  std::set<StripeId> earlier_ids;
+  for (const ChunkId member_id : chunk_ids_ | std::views::values) {
+    const StripeId stripe_id = GetState().GetStripes().FindCommittedStripe(member_id)->stripe_id;
+    if (stripe_id >= first_id && stripe_id < new_id) earlier_ids.insert(stripe_id);
+  }
+  EXPECT_LE(earlier_ids.size(), 1U);
+}
+
+}  // namespace
+}  // namespace rackfs
