@@ -250,10 +250,9 @@ SafetyAssessment AssessSafety(const proto::ClusterStatus& status) {
                 FormatCount(std::max(chunks.unavailable(), chunks.lost()), "chunk"))};
   }
   if (chunks.max_missing_racks() > CountKnownMissingRacks(chunks)) {
-    return {"at_risk",
-            absl::StrFormat("DATA MAY BE %s: several racks have faulty or unchecked disks, and "
-                            "their chunks are still being counted.",
-                            CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK")};
+    return {"at_risk", absl::StrFormat("DATA MAY BE %s: chunks with faulty, damaged or unchecked "
+                                       "replicas are still being examined.",
+                                       CountAssuredRacks(chunks) == 0 ? "UNAVAILABLE" : "AT RISK")};
   }
   if (chunks.single_replica() > 0) {
     return {
@@ -405,6 +404,10 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
         CountToleratedMasterFailures(status) == 0 ? "ONE MORE MASTER FAILURE STOPS SERVICE. " : "",
         "Unreachable or recovering masters: ", names, "."));
   }
+  if (const std::string name = FormatServerNames(status, kSnapshotFailureState); !name.empty()) {
+    warnings.push_back("The leader " + name +
+                       " cannot store a snapshot, so its log grows. Check the space of its disk.");
+  }
   MasterRacks master_racks;
   for (const auto& master : status.masters()) master_racks.AddMaster(master.rack());
   if (const auto risk = master_racks.DescribeOutageRisk()) {
@@ -427,8 +430,9 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
   }
   if (const uint64_t count = status.chunks().lost_for_backup(); count > 0) {
     warnings.push_back(absl::StrFormat(
-        "The latest backup may need %s that no file uses. Run `rackfs master-state backup`.",
-        FormatCount(count, "lost chunk")));
+        "The latest backup may need %s that no file uses%s. Run `rackfs master-state backup`.",
+        FormatCount(count, "lost chunk"),
+        status.chunkservers().dead() > 0 ? ", unless a dead server returns" : ""));
   }
   if (status.scrub().oldest_unverified_age_seconds() > status.scrub().period_seconds()) {
     warnings.emplace_back("The scrub is overdue: some data was not verified within scrub.period.");

@@ -159,6 +159,8 @@ std::vector<MemberStatus> PaxosNode::GetMemberStatuses() const {
     if (leader == nullptr) continue;
     status = leader->GetMemberStatus(member);
     status.is_lagging |= status.durable_log_index < core->GetEarlierCommitIndex();
+    status.has_failed_snapshot =
+        member.name == options_.name && components_->snapshots.HasOperationFailed();
   }
   return statuses;
 }

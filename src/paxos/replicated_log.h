@@ -59,6 +59,8 @@ struct MemberStatus {
   bool has_lost_commits = false;
   // A recovery from this master keeps at least the entries up to this index.
   LogIndex stored_commit_index = 0;
+  // Its latest attempt to store a snapshot has failed. Known only for the local member.
+  bool has_failed_snapshot = false;
 
   bool IsUpToDate() const { return is_recovered && !is_lagging; }
 };

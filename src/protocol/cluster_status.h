@@ -10,6 +10,9 @@
 
 namespace rackfs {
 
+// The state of the Fault that names a leader whose latest snapshot has failed.
+inline constexpr const char* kSnapshotFailureState = "snapshot_failed";
+
 // Returns how many of its three racks the worst counted chunk lacks.
 uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks);
 

@@ -110,6 +110,37 @@ TEST_F(ReportTest, ChunksOfReconcilingDisksAreNeitherUnavailableNorAssured) {
   EXPECT_TRUE(WaitForRepair(0));
 }
 
+TEST_F(ReportTest, ChunksOfServersThatAwaitTheirRegistrationAreNotUnavailable) {
+  options_.master.control.dead_timeout = 5min;
+  StartCluster(8);
+  CutPower(SelectNodes());
+  // A registration takes several round trips.
+  for (ServerNode* node : SelectNodes()) node->host->GetInterface().extra_latency = 300ms;
+  StartNodes(SelectNodes());
+
+  for (const uint32_t rack_count : {0, 3}) {
+    EXPECT_TRUE(WaitForStatus([&](const auto& status) {
+      EXPECT_EQ(status.chunks().unavailable(), 0);
+      return CountAssuredRacks(status.chunks()) == rack_count;
+    }));
+  }
+}
+
+TEST_F(ReportTest, ChunkOnFailedDisksThatCanBeReadIsNotLost) {
+  options_.chunkserver.stall_timeout = 1s;
+  StartCluster(1);
+  ASSERT_OK(SetRepairRate(0));
+  for (ServerNode* node : FindReplicaServers()) {
+    node->disks.front()->GetConditions().is_read_only = true;
+  }
+  GetWorld().RunFor(1min);
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), 1);
+  EXPECT_EQ(FetchStatus().chunks().lost(), 0);
+
+  ASSERT_OK(SetRepairRate(1));
+  EXPECT_TRUE(WaitForRepair(0));
+}
+
 TEST_F(ReportTest, ObservationAgeRevealsAStoppedServerThatStillCountsAsLive) {
   StartCluster(1);
   EXPECT_LT(FetchStatus().observation_age_ms(), 1000);

@@ -150,7 +150,8 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
   repair.set_remaining_bytes(repair_queue_.GetByteCount(RepairPriority::kLastReplica) +
                              repair_queue_.GetByteCount(RepairPriority::kRepair) +
                              repair_queue_.GetByteCount(RepairPriority::kDrain) +
-                             dispatcher_.GetRunningByteCount());
+                             dispatcher_.GetRunningByteCount() +
+                             tracker_.GetStripeOutages().GetRebuildBytes().output_bytes);
   repair.set_running_tasks(dispatcher_.GetRunningTaskCount());
   repair.set_estimated_seconds(RoundUpToSeconds(dispatcher_.GetRemainingTime()));
   repair.set_is_held(monitor_.IsRepairHeld());

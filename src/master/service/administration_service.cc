@@ -6,6 +6,7 @@
 
 #include "master/service/audit_log.h"
 #include "metadata/lineage.h"
+#include "protocol/cluster_status.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
@@ -78,6 +79,10 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
                             !liveness_.IsPeerUnconfirmed(member.member.name));
     master.set_durable_log_index(member.durable_log_index);
     master.set_release_version(liveness_.GetMasterVersion(member.member.name));
+    if (!member.has_failed_snapshot) continue;
+    proto::ClusterStatus::Fault& fault = *status.add_faults();
+    fault.set_server(member.member.name);
+    fault.set_state(kSnapshotFailureState);
   }
   if (request.header.include_settings()) {
     settings_.FillStatus(log_.GetClusterState().GetLoggedSettings(), status);

@@ -27,6 +27,8 @@ class SnapshotManager {
   Task<absl::StatusOr<Message<wire::ReadSnapshotReply>>> ReadSnapshot(
       wire::ReadSnapshotRequest request);
 
+  bool HasOperationFailed() const { return has_operation_failed_; }
+
  private:
   // An open file stays readable after a newer snapshot has replaced it.
   struct Upload {

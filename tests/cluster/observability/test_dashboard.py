@@ -104,11 +104,48 @@ def test_dashboard_follows_rack_loss_repair_and_quorum_loss(cluster, page):
     assert page.get_console_errors() == []
 
 
+def test_dashboard_follows_cold_data_through_a_zone_outage(cluster, page):
+    cluster.start_nodes("--racks=15", "--chunkservers-per-rack=2", "--zones=5", "--chunk-size=1MiB",
+                        settings={"gc.deletion_delay": "1s", "liveness.dead_timeout": "5s"})
+    cluster.run_command("mkdir", "/cold")
+    cluster.write_file("/cold/file", generate_bytes(12 * MIB))
+    cluster.run_command("storage-class", "/cold", "cold")
+    cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=3m")
+    cluster.run_command("background", "--set", "repair=0%")
+    master = cluster.get_nodes(role="master")[0]
+    page.open_dashboard(cluster, master)
+    page.wait_for_text("#safety.live", "in a complete cold stripe")
+
+    # The selection outlasts an update of the page.
+    page.driver.execute_script(
+        "getSelection().selectAllChildren(document.querySelector('#details dt'))")
+    update_time = page.get_texts("#update-time")
+    wait_until(lambda: page.get_texts("#update-time") != update_time)
+    assert page.driver.execute_script("return getSelection().toString()") == "Masters"
+
+    names = {extent["replicas"][0]["server"]
+             for extent in cluster.get_report("locate", "/cold/file")}
+    holders = [node for node in cluster.get_nodes() if node.name in names]
+    victim = next(node for node in holders if node.zone != master.zone)
+    cluster.signal_nodes(name=victim.name)
+    page.wait_for_text("#safety.suspect", "safe but degraded")
+    page.wait_for_text("#details", "PAUSED by the background policy; 1MiB remaining")
+
+    cluster.signal_nodes(role="chunkserver", zone=victim.zone)
+    page.wait_for_text("#warnings", f"Zones that are down: {victim.zone}.")
+    for node in [node for node in holders if node.zone != victim.zone][:7]:
+        cluster.signal_nodes(name=node.name)
+    page.wait_for_text("#safety.down", "DATA IS UNAVAILABLE")
+    page.wait_for_text("#warnings", victim.zone)
+    assert page.get_console_errors() == []
+
+
 def build_large_report(report):
     """Changes `report` into that of 400 racks, with one hour of history and markup in its text."""
     racks = [{"name": f"rack{index}", "chunkservers": {"live": 30, "suspect": 0, "dead": 0},
               "capacity_bytes": 1 << 50, "available_bytes": 1 << 48} for index in range(400)]
     racks[137].update(chunkservers={"live": 0, "suspect": 0, "dead": 30}, capacity_bytes=0)
+    racks[21]["faulty_disks"] = 1
     racks[20]["chunkservers"].update(live=28, dead=2)
     racks[399].update(name=MARKUP, chunkservers={"live": 29, "suspect": 1, "dead": 0})
     report["status"].update(racks=racks, warnings=[MARKUP])
@@ -138,7 +175,8 @@ def test_dashboard_shows_400_racks_and_keeps_markup_as_text(shared_cluster, page
         cells = page.driver.find_elements("css selector", ".rack")
         assert len(cells) == 400
         assert cells[-1].rect["width"] >= 16 and cells[-1].rect["y"] < 500
-        assert len(page.get_texts("#rack-faults li")) == 3
+        assert len(page.get_texts("#rack-faults li")) == 4
+        page.wait_for_text("#rack-faults", "rack21: 30 live, 0 suspect, 0 dead; faulty disks: 1")
         for selector in ("#warnings", "#details", "#rack-faults"):
             assert MARKUP in page.get_texts(selector)[0]
         assert page.get_texts("img") == []

@@ -37,7 +37,7 @@ def store_cold_file(cluster, *options):
     cluster.run_command("storage-class", "/cold", "cold")
     cluster.run_command("wait-healthy", "--encoded", "--for=0s", "--timeout=3m")
     wait_until(lambda: sum(map(len, list_holders(cluster).values())) == 18, 120)
-    cluster.run_command("background", "--set=repair=0%", "--set=rebalance=0%")
+    cluster.run_command("background", "--set=repair=0%", "--set=rebalance=0%", "--set=scrub=0%")
     holders = list_holders(cluster)
     data_ids = {extent["chunk_id"] for extent in cluster.get_report("locate", "/cold/file")}
     return ([holders[chunk_id][0] for chunk_id in sorted(data_ids)],

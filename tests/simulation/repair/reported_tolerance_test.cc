@@ -150,6 +150,60 @@ TEST_F(ColdReportTest, DeepCheckFindsDamagedParity) {
   EXPECT_EQ(check.under_replicated_ranges.size(), 1);
 }
 
+TEST_F(ColdReportTest, DamagedMembersAreLostOnlyAfterAFailedRebuild) {
+  ASSERT_NO_FATAL_FAILURE(StartColdCluster());
+  const auto damage_members = [&](uint64_t offset_step) {
+    SetRepairRate(0);
+    for (size_t index = 0; index < 8; ++index) {
+      const auto [disk, path] = FindReplicaFiles(index).front();
+      ASSERT_OK(disk->FlipBit(path, 10'000 + index * offset_step));
+    }
+    CheckFile(/*verify_data=*/true);
+    ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.cold().min_margin() == -2; }));
+    EXPECT_EQ(FetchStatus().chunks().unavailable(), 0);
+    EXPECT_EQ(CountAssuredRacks(FetchStatus().chunks()), 0);
+  };
+  damage_members(/*offset_step=*/100'000);
+  const FileCheck check = CheckFile(/*verify_data=*/false);
+  EXPECT_TRUE(check.lost_ranges.empty() && check.unavailable_ranges.empty());
+  SetRepairRate(1);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) {
+    EXPECT_EQ(status.chunks().lost(), 0);
+    return status.chunks().under_replicated() == 0;
+  }));
+  GetWorld().RunFor(10s);
+
+  damage_members(/*offset_step=*/0);
+  EXPECT_EQ(CheckFile(/*verify_data=*/false).lost_ranges.size(), 8);
+  SetRepairRate(1);
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().lost() == 8; }));
+}
+
+TEST_F(ColdReportTest, RemainingBytesOfRebuildsOnlyFall) {
+  ASSERT_NO_FATAL_FAILURE(StartColdCluster(4));
+  SetRepairRate(0);
+  const Nodes victims = ListMemberServers(4);
+  CutPower(victims);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 4; }));
+  GetWorld().RunFor(1s);
+  uint64_t remaining_bytes = FetchStatus().repair().remaining_bytes();
+  EXPECT_EQ(remaining_bytes, ListReplicas(victims).size() * kMiB);
+
+  SetRepairRate(0.01);
+  const TimePoint start_time = GetWorld().GetTime();
+  GetWorld().RunFor(1s);
+  const Duration estimate = FetchStatus().repair().estimated_seconds() * 1s;
+  ASSERT_TRUE(WaitForStatus(
+      [&](const auto& status) {
+        EXPECT_LE(status.repair().remaining_bytes(), remaining_bytes);
+        remaining_bytes = status.repair().remaining_bytes();
+        return status.chunks().under_replicated() == 0;
+      },
+      1h));
+  const double ratio = ToSeconds(estimate) / ToSeconds(GetWorld().GetTime() - start_time);
+  EXPECT_THAT(ratio, testing::AllOf(testing::Gt(0.5), testing::Lt(2)));
+}
+
 TEST_F(ColdReportTest, FrozenMastersDoNotVouchForDeletedMembers) {
   ASSERT_NO_FATAL_FAILURE(StartColdCluster());
   const Nodes holder = ListMemberServers(1);

@@ -225,6 +225,15 @@ bool ServerMonitor::IsHeard(ServerIndex server_index) const {
          context_.liveness.GetLocalSilence(server_index) < context_.settings.GetSuspectTimeout();
 }
 
+bool ServerMonitor::AwaitsRegistration(DiskIndex disk_index) const {
+  const DiskRecord& disk = context_.GetServers().GetDisk(disk_index);
+  if (!IsHeard(disk.server_index)) return false;
+  const auto heartbeat = context_.liveness.GetHeartbeat(disk.server_index);
+  const proto::DiskHealth* health = FindReportedDisk(*heartbeat, disk.disk_id, 0);
+  return heartbeat->boot_id() != context_.GetServers().GetServer(disk.server_index).boot_id &&
+         health != nullptr && !health->is_unhealthy();
+}
+
 bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
   const ServerRecord& record = context_.GetServers().GetServer(server_index);
   if (!IsHeard(server_index)) return false;
@@ -287,6 +296,8 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server,
                               HasOtherWritableRacks(context_.GetCatalog(), view.rack))) ||
                             is_unreliable;
   view.is_evacuated = is_evacuated;
+  view.is_reconciling |=
+      view.condition == DiskCondition::kSuspect && AwaitsRegistration(disk_index);
   // The heartbeats of a hung disk continue, so no silence makes it overdue. Only they report the
   // time for which it has failed during maintenance.
   if (view.condition == DiskCondition::kSuspect && view.is_reachable && !is_working &&

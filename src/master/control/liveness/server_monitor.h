@@ -93,6 +93,8 @@ class ServerMonitor {
   void RefreshServer(ServerIndex server_index);
   void TrackReplacement(ServerIndex server_index, bool is_registration_waiting);
   bool IsHeard(ServerIndex server_index) const;
+  // True if the disk works in a boot that is not registered yet. It then serves reads.
+  bool AwaitsRegistration(DiskIndex disk_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server, const proto::DiskHealth* health);
   // Returns true if the disk has been failing for most of the time, for the failure timeout or

@@ -118,6 +118,10 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   busy_chunk_ids_.erase(busy_chunk_ids_.find(chunk_id));
   RecordChunkChange(chunk_id);
   if (!outcome) return;
+  if (task.stripe != nullptr &&
+      (outcome == proto::REPLICA_OUTCOME_DAMAGED || outcome == proto::REPLICA_OUTCOME_PARTIAL)) {
+    undecodable_chunk_ids_.insert(chunk_id);
+  }
   if (outcome == proto::REPLICA_OUTCOME_OK && !task.destination) {
     verification_requests_.erase(chunk_id);
     callbacks_.on_chunk_verified(chunk_id);
@@ -203,11 +207,14 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   const uint64_t absent_count =
       counters_.GetCount(Redundancy::kNoLiveRack) + counters_.GetCount(Redundancy::kLost);
   const uint64_t unassessed_count = scanner_.CountUnassessedChunks();
-  counts.set_lost(counters_.GetCount(Redundancy::kLost) - outages.restorable_count);
+  const StripeOutages::UnverifiedCounts& unverified = stripe_outages_.GetUnverifiedCounts();
+  counts.set_lost(counters_.GetCount(Redundancy::kLost) - outages.restorable_count -
+                  unverified.lost_count);
   // The chunks that are still to be assessed may include other members of the same stripes.
-  counts.set_recoverable(unassessed_count == 0 ? outages.recoverable_count - outages.safe_count
-                                               : 0);
-  counts.set_unavailable(absent_count -
+  counts.set_recoverable(unassessed_count == 0 && unverified.member_count == 0
+                             ? outages.recoverable_count - outages.safe_count
+                             : 0);
+  counts.set_unavailable(absent_count - unverified.member_count -
                          (unassessed_count == 0 ? outages.readable_count : outages.safe_count));
   counts.set_lost_for_backup(std::ranges::count_if(
       unreferenced_lost_chunk_ids_,
@@ -221,8 +228,9 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
                    absent_count + unchecked_count;
   counts.set_under_replicated(count);
   counts.set_max_missing_racks(
-      unchecked_count > 0 ? kStandardRedundancy.GetCopyCount()
-                          : scanner_.ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
+      unchecked_count > 0 || unverified.member_count > 0
+          ? kStandardRedundancy.GetCopyCount()
+          : scanner_.ComputeMaxMissingRacks(CountKnownMissingRacks(counts)));
   count += unassessed_count;
   counts.set_under_replicated(std::min(count, context_.GetChunks().GetChunkCount()));
 }
@@ -279,6 +287,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   unreferenced_lost_chunk_ids_.erase(chunk_id);
   stripe_outages_.RemoveMember(chunk_id);
   if (record == nullptr || record->length == 0) {
+    undecodable_chunk_ids_.erase(chunk_id);
     UpdateQueue(chunk_id, 0, std::nullopt);
     counters_.SetRedundancy(GetChunkSlot(chunk_id), Redundancy::kFull);
     const ChunkId successor_id = chunks.GetChunkId(GetChunkSlot(chunk_id));
@@ -330,18 +339,40 @@ void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRe
 
 Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record,
                                                Redundancy redundancy) {
-  if (redundancy < Redundancy::kNoLiveRack) return redundancy;
+  if (redundancy < Redundancy::kNoLiveRack) {
+    undecodable_chunk_ids_.erase(chunk_id);
+    return redundancy;
+  }
   const bool is_lost = redundancy == Redundancy::kLost;
   if (is_lost) lost_chunk_ids_.insert(chunk_id);
   // Repair does not wait for a dead server, but its silence is no evidence of a loss.
-  if (is_lost &&
-      HasReplicaOnDeadServer(context_.GetChunks().GetReplicas(chunk_id), context_.GetServers())) {
+  // Neither is the failure of a disk that can still be read, until a copy has missed a block.
+  const ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  const auto may_be_copied = [&](Replica replica) {
+    return replica.state == ReplicaState::kGood &&
+           scanner_.GetAssessedDisks()[replica.disk_index].is_source_only &&
+           !backoffs_.GetHistory(chunk_id).has_unreadable_block;
+  };
+  if (is_lost && (HasReplicaOnDeadServer(replicas, context_.GetServers()) ||
+                  std::ranges::any_of(replicas, may_be_copied))) {
     redundancy = Redundancy::kNoLiveRack;
   }
   const bool is_referenced = !record.is_sealed || record.referenced_bytes > 0;
   if (const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id)) {
-    stripe_outages_.AddMember(chunk_id,
-                              {stripe->stripe_id, stripe->parity_count, redundancy, is_referenced});
+    const auto may_supply_blocks = [&](Replica replica) {
+      return replica.state == ReplicaState::kDamaged &&
+             scanner_.GetAssessedDisks()[replica.disk_index].IsReadable();
+    };
+    const uint32_t output_bytes = IsChunkAbandoned(chunk_id) ? record.length : 0;
+    stripe_outages_.AddMember(
+        chunk_id, {.stripe_id = stripe->stripe_id,
+                   .parity_count = stripe->parity_count,
+                   .redundancy = redundancy,
+                   .is_referenced = is_referenced,
+                   .may_supply_blocks = std::ranges::any_of(replicas, may_supply_blocks),
+                   .has_failed_rebuild = undecodable_chunk_ids_.contains(chunk_id),
+                   .output_bytes = output_bytes,
+                   .input_bytes = output_bytes * stripe->GetDataChunkIds().size()});
     // Without a parity or vacant member, the stripe is degraded, but no file is unreadable.
     return is_referenced ? redundancy : Redundancy::kTwoRacks;
   }

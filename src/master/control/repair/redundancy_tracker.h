@@ -128,6 +128,8 @@ class RedundancyTracker {
   absl::btree_set<ChunkId> lost_chunk_ids_;
   // The lost chunks that no file uses, which count as kFull.
   absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
+  // The absent members of which a rebuild has found a block that their stripe cannot supply.
+  absl::btree_set<ChunkId> undecodable_chunk_ids_;
   // As of the latest ExamineDisk().
   absl::btree_set<DiskIndex> failed_disks_;
 

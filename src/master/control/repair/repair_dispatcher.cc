@@ -78,8 +78,15 @@ Task<> RepairDispatcher::RunCopyTask(RepairTask task) {
 }
 
 Duration RepairDispatcher::GetRemainingTime() const {
-  const Duration running_time =
-      std::max<Duration>(latest_nominal_end_time_ - context_.GetTime(), 1s);
+  Duration running_time = std::max<Duration>(latest_nominal_end_time_ - context_.GetTime(), 1s);
+  double rebuild_rate = 0;
+  for (const auto& [chunk_id, rate] : rebuild_rates_) rebuild_rate += static_cast<double>(rate);
+  if (rebuild_rate > 0) {
+    const int64_t input_bytes =
+        dependencies_.tracker.GetStripeOutages().GetRebuildBytes().input_bytes;
+    running_time = std::max<Duration>(running_time,
+                                      FromSeconds(static_cast<double>(input_bytes) / rebuild_rate));
+  }
   return dependencies_.scheduler.GetRemainingTime() + (running_task_count_ > 0 ? running_time : 0s);
 }
 
@@ -132,7 +139,8 @@ RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
 void RepairDispatcher::BeginTask(const RepairTask& task) {
   ++running_task_count_;
   if (task.request.priority <= RepairPriority::kRepair) ++running_repair_count_;
-  running_byte_count_ += task.byte_count;
+  if (task.stripe == nullptr) running_byte_count_ += task.byte_count;
+  if (task.stripe != nullptr) rebuild_rates_[task.chunk_ids.front()] = task.bytes_per_second;
   latest_nominal_end_time_ =
       std::max(latest_nominal_end_time_, context_.GetTime() + task.GetNominalDuration());
   for (const ChunkId chunk_id : task.chunk_ids) dependencies_.tracker.BeginTask(chunk_id);
@@ -141,7 +149,8 @@ void RepairDispatcher::BeginTask(const RepairTask& task) {
 void RepairDispatcher::EndTask(const RepairTask& task, const OutcomesByChunk& outcomes) {
   --running_task_count_;
   if (task.request.priority <= RepairPriority::kRepair) --running_repair_count_;
-  running_byte_count_ -= task.byte_count;
+  if (task.stripe == nullptr) running_byte_count_ -= task.byte_count;
+  if (task.stripe != nullptr) rebuild_rates_.erase(task.chunk_ids.front());
   if (!context_.IsActive()) return;
   for (const ChunkId chunk_id : task.chunk_ids) {
     const auto outcome = outcomes.find(chunk_id);

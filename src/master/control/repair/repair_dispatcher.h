@@ -40,6 +40,7 @@ class RepairDispatcher {
   // True until the nominal end of a short repair whose copies all run at once.
   bool HasConcurrentCopies() const { return context_.GetTime() < plan_end_time_; }
   size_t GetRunningTaskCount() const { return running_task_count_; }
+  // Omits the rebuilds, which StripeOutages counts.
   uint64_t GetRunningByteCount() const { return running_byte_count_; }
 
   // Estimates the time until the running and the waiting tasks have ended.
@@ -102,6 +103,8 @@ class RepairDispatcher {
   // Those tasks whose chunks lack a rack.
   size_t running_repair_count_ = 0;
   uint64_t running_byte_count_ = 0;
+  // The bytes per second with which each running rebuild has started.
+  absl::btree_map<ChunkId, uint64_t> rebuild_rates_;
   TimePoint latest_nominal_end_time_;
   // The nominal end of the concurrent copies, or the start of their preemption.
   TimePoint plan_end_time_;

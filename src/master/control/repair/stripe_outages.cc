@@ -36,7 +36,12 @@ void StripeOutages::CountMember(ChunkId chunk_id, const Member& member, int sign
   } else if (member.is_referenced) {
     outage.referenced_count += sign;
     if (is_lost) outage.referenced_lost_count += sign;
+    if (member.has_failed_rebuild) outage.failed_count += sign;
+    if (member.has_failed_rebuild && is_lost) outage.failed_lost_count += sign;
   }
+  if (member.may_supply_blocks) outage.damaged_count += sign;
+  outage.rebuild_bytes.output_bytes += sign * int64_t{member.output_bytes};
+  outage.rebuild_bytes.input_bytes += sign * static_cast<int64_t>(member.input_bytes);
   CountOutage(outage, 1);
   const bool has_changed = outage.IsUndecodable() != was_undecodable;
   if (outage.chunk_ids.empty()) {
@@ -54,6 +59,17 @@ void StripeOutages::CountOutage(const Outage& outage, int sign) {
   if (outage.GetMargin() >= kMinSafeMargin) counts_.safe_count += referenced_count;
   if (outage.lost_count <= outage.parity_count) {
     counts_.restorable_count += int64_t{sign} * outage.referenced_lost_count;
+  }
+  const bool may_be_decodable = outage.GetMargin() + outage.damaged_count >= 0;
+  if (may_be_decodable) {
+    rebuild_bytes_.output_bytes += sign * outage.rebuild_bytes.output_bytes;
+    rebuild_bytes_.input_bytes += sign * outage.rebuild_bytes.input_bytes;
+  }
+  if (!may_be_decodable || outage.GetMargin() >= 0) return;
+  unverified_counts_.member_count += referenced_count - int64_t{sign} * outage.failed_count;
+  if (outage.lost_count > outage.parity_count) {
+    unverified_counts_.lost_count +=
+        int64_t{sign} * (outage.referenced_lost_count - outage.failed_lost_count);
   }
 }
 

@@ -32,6 +32,13 @@ class StripeOutages {
     // kNoLiveRack, kReconciling or kLost.
     Redundancy redundancy = Redundancy::kLost;
     bool is_referenced = false;
+    // One of its damaged replicas can be read.
+    bool may_supply_blocks = false;
+    // A rebuild has found a block that the stripe cannot supply.
+    bool has_failed_rebuild = false;
+    // What its rebuild writes and reads. Both are zero while its replica may return.
+    uint32_t output_bytes = 0;
+    uint64_t input_bytes = 0;
   };
 
   // Of the referenced members that are kNoLiveRack or kLost.
@@ -46,6 +53,21 @@ class StripeOutages {
     int64_t restorable_count = 0;
   };
 
+  // Decoding chooses the members for each block, so a stripe with a negative margin can supply
+  // every block if its members are damaged in different ones. Such members do not count as
+  // readable.
+  struct UnverifiedCounts {
+    int64_t member_count = 0;
+    // Of those, the kLost ones that are not restorable either.
+    int64_t lost_count = 0;
+  };
+
+  // The sums over the members of decodable stripes.
+  struct RebuildBytes {
+    int64_t output_bytes = 0;
+    int64_t input_bytes = 0;
+  };
+
   // `listener` is called when the result of IsUndecodable() has changed for a stripe.
   void SetListener(std::function<void(StripeId)> listener) { listener_ = std::move(listener); }
 
@@ -56,6 +78,8 @@ class StripeOutages {
 
   const absl::btree_map<ChunkId, Member>& GetMembers() const { return members_; }
   const Counts& GetCounts() const { return counts_; }
+  const UnverifiedCounts& GetUnverifiedCounts() const { return unverified_counts_; }
+  const RebuildBytes& GetRebuildBytes() const { return rebuild_bytes_; }
 
   // The stripes with an absent member, by their *margin*: the parity count minus the absent
   // members.
@@ -80,6 +104,11 @@ class StripeOutages {
     int lost_count = 0;
     int referenced_count = 0;
     int referenced_lost_count = 0;
+    int damaged_count = 0;
+    // These are among the referenced and the referenced lost members.
+    int failed_count = 0;
+    int failed_lost_count = 0;
+    RebuildBytes rebuild_bytes;
   };
 
   Outage GetOutage(StripeId stripe_id) const;
@@ -91,6 +120,8 @@ class StripeOutages {
   absl::btree_map<StripeId, Outage> outages_;
   absl::btree_set<std::pair<int, StripeId>> margins_;
   Counts counts_;
+  UnverifiedCounts unverified_counts_;
+  RebuildBytes rebuild_bytes_;
   std::function<void(StripeId)> listener_;
 };
 
