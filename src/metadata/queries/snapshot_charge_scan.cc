@@ -96,23 +96,29 @@ void SnapshotChargeScan::ScanDirectory(const Tables& tables, InodeSlot slot, Pen
 
 void SnapshotChargeScan::ScanFile(const Tables& tables, InodeSlot slot, PendingInode position,
                                   int64_t& budget) {
+  const FileContent& file = tables.inodes[slot].GetFile();
+  const bool is_in_snapshot = !charges_.charges().empty();
+  if (position.offset == 0 && (is_in_snapshot || file.extents.GetSize() <= remaining_live_bytes_)) {
+    const bool is_new = seen_versions_.insert(file.version).second;
+    if (is_in_snapshot && !is_new) return;
+  }
   uint64_t new_bytes = 0;
   const auto add_extent = [&](uint64_t offset, const Extent& extent) {
-    if (budget-- < 0) {
+    // Each step makes progress, so only the first one has the offset zero.
+    if (budget-- < 0 && offset > position.offset) {
       pending_inodes_.push_back({.file_id = position.file_id, .offset = offset});
       return false;
     }
     if (extent.IsHole()) return true;
-    if (!charges_.charges().empty()) {
+    if (is_in_snapshot) {
       new_bytes += AddRange(extent);
     } else if (extent.GetLength() <= remaining_live_bytes_) {
       remaining_live_bytes_ -= AddRange(extent);
     }
     return true;
   };
-  tables.extents.VisitExtents(tables.inodes[slot].GetFile().extents, position.offset, UINT64_MAX,
-                              add_extent);
-  if (charges_.charges().empty()) return;
+  tables.extents.VisitExtents(file.extents, position.offset, UINT64_MAX, add_extent);
+  if (!is_in_snapshot) return;
   proto::SetSnapshotCharges::Charge& charge = *charges_.mutable_charges()->rbegin();
   charge.set_bytes(charge.bytes() + new_bytes);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "metadata/tables.h"
 #include "proto/command.pb.h"
@@ -14,8 +15,9 @@
 namespace rackfs::metadata {
 
 // Finds the bytes that only the read-only snapshots of one team keep. A byte that several of them
-// keep is charged to the one that expires last. The state may change between the steps; the next
-// scan corrects what that distorts.
+// keep is charged to the one that expires last. Files with the same version share their bytes, even
+// if compaction has given each its own copy. The state may change between the steps; the next scan
+// corrects what that distorts.
 class SnapshotChargeScan {
  public:
   SnapshotChargeScan(const Tables& tables, TeamId team_id);
@@ -54,6 +56,7 @@ class SnapshotChargeScan {
   proto::SetSnapshotCharges charges_;
   // The end of each maximal range, by chunk and start.
   absl::btree_map<std::pair<ChunkId, uint64_t>, uint64_t> seen_ranges_;
+  absl::btree_set<uint64_t> seen_versions_;
 };
 
 }  // namespace rackfs::metadata

@@ -80,6 +80,26 @@ TEST_P(SnapshotChargeTest, ChargesOnlyTheBytesThatSnapshotsAloneKeep) {
   EXPECT_OK(PutFile("/video/new", 180));
 }
 
+TEST_P(SnapshotChargeTest, CompactionChangesNoCharge) {
+  const auto compact_file = [&](const std::string& path) {
+    SelectClient("admin");
+    const proto::Extent extent = LookUpFileId(GetFileInfo(path)->file_id())->extents(0).extent();
+    ASSERT_OK(CommitData(StrFormat("file {path: '%s'} compact {expected_extents {%s}}", path,
+                                   extent.ShortDebugString()),
+                         extent.length()));
+    SelectClient("video");
+  };
+  for (const char* path : {"/video/first", "/video/second"}) {
+    ASSERT_OK(CreateSnapshot(path));
+    EXPECT_EQ(ScanUsedBytes(), 820);
+  }
+  compact_file("/video/live/large");
+  compact_file("/video/first/large");
+  EXPECT_EQ(ScanUsedBytes(), 820);
+  Purge("/video/live/large");
+  EXPECT_EQ(ScanUsedBytes(), 820);
+}
+
 TEST_P(SnapshotChargeTest, BytesInTheTrashAreChargedOnlyThere) {
   ASSERT_OK(CreateSnapshot("/video/copy", 1000, "/video/live/large"));
   ASSERT_OK(Mutate("remove {path: '/video/live/large'}"));
