@@ -102,6 +102,18 @@ TEST_F(Level5KeyRestrictionsTest, RecordsTheRenameOfADirectoryAndOrdersDeletions
   EXPECT_GT(entries[0].sequence(), entries[1].sequence());
 }
 
+TEST_F(Level5KeyRestrictionsTest, ReadOnlySnapshotsDoNotNest) {
+  const auto create_snapshot = [&](const char* destination) {
+    return Mutate(
+        StrFormat("create_snapshot {source: '/video' destination: '%s' read_only_duration_ms: 5}",
+                  destination));
+  };
+  ASSERT_OK(create_snapshot("/video/first"));
+  EXPECT_THAT(create_snapshot("/video/second"), HasCode(StatusCode::kFailedPrecondition));
+  AdvanceTime(5);
+  EXPECT_OK(create_snapshot("/video/second"));
+}
+
 TEST_F(KeyRestrictionsTest, CapacityRevealsNoNameOutsideThePath) {
   ASSERT_OK(PutFile("/video/b/file", 10));
   AddKey("options {path: '/video/a'}");

@@ -335,6 +335,14 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
                    PlanDestination(std::move(path), source.slot, /*overwrite=*/false,
                                    /*create_parents=*/false));
   const bool is_read_only = request.read_only_duration_ms() != 0;
+  // Each such snapshot would double the number of files that the team cannot remove.
+  if (is_read_only && tables_.cluster.HasFeatureLevel(kFeatureLevel5) &&
+      IsBelow(destination.path, source) && !CheckNoReadOnlyTreeBelow(source).ok()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s contains an earlier read-only snapshot, which one inside it would include; take "
+        "snapshots of a subdirectory, and keep them outside that",
+        source.GetCanonicalPath()));
+  }
   Usage charge = tables_.inodes[source.slot].GetUsage();
   const int64_t size = charge.byte_count;
   const bool is_unscanned = is_read_only && source.team_id == destination.path.team_id;
