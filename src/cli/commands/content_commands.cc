@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <set>
 
 #include <absl/strings/str_cat.h>
 
@@ -126,12 +127,32 @@ void AddTruncateCommand(Command& root) {
                   [&](Client& client) { return client.Truncate(path, *size).Get().status(); });
 }
 
+// The masters learn of damage only from a read or a scrub, so a concatenation, which moves no data,
+// could replace a readable `destination` with an unreadable file.
+absl::Status CheckReplacementIsReadable(Client& client, std::set<std::string> source_paths,
+                                        const std::string& destination) {
+  const absl::Status status = client.GetFileInfo(destination).Get().status();
+  if (!status.ok()) return absl::IsNotFound(status) ? absl::OkStatus() : status;
+  source_paths.erase(destination);
+  for (const std::string& path : source_paths) {
+    ASSIGN_OR_RETURN(const FileCheck check, client.CheckFile(path, {.verify_data = true}).Get());
+    if (check.lost_ranges.empty()) continue;
+    return absl::DataLossError(absl::StrFormat("cannot read the source %s: offset=%d", path,
+                                               check.lost_ranges.front().offset));
+  }
+  return absl::OkStatus();
+}
+
 void AddConcatCommand(Command& root) {
   Command& command = root.AddCommand("concat", "Join files into a new file without copying data");
   const auto& paths = command.AddArguments("PATH", "The source files in order, then the new file");
   const auto& overwrite = command.AddFlag("--overwrite", "Replace an existing file");
-  SetClientAction(command, [&](Client& client) {
+  SetClientAction(command, [&](Client& client) -> absl::Status {
     if (paths.size() < 2) return absl::InvalidArgumentError("expected SOURCE... DESTINATION");
+    if (overwrite) {
+      RETURN_IF_ERROR(
+          CheckReplacementIsReadable(client, {paths.begin(), paths.end() - 1}, paths.back()));
+    }
     std::vector<ConcatenationSource> sources;
     for (const std::string& path : std::span(paths).first(paths.size() - 1)) {
       sources.push_back({.file = path});

@@ -41,6 +41,16 @@ def test_read_is_correct_with_two_damaged_replicas(cluster, replica_files, intac
         assert cluster.read_file("/file") == CONTENT
 
 
+def test_concatenation_of_unnoticed_damage_replaces_nothing(cluster, replica_files):
+    cluster.write_file("/destination", b"readable")
+    for replica_file in replica_files:
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    assert "cannot read the source" in cluster.get_error("concat", "--overwrite", "/file",
+                                                         "/destination")
+    assert cluster.read_file("/destination") == b"readable"
+
+
 def test_replicas_damaged_in_different_blocks_are_read_and_repaired(cluster, replica_files):
     for index, replica_file in enumerate(replica_files):
         flip_bit(replica_file, DAMAGED_OFFSET + index * BLOCK_BYTES)
