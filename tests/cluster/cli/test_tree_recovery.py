@@ -44,8 +44,8 @@ class Recovery:
             [entry] = self.owner.get_report("trash", "list", path)
             return datetime.fromisoformat(entry["deletion_time"]).timestamp()
 
-        # The report omits the fraction of the second.
-        start_seconds = int(measure_cluster_time()) + 1.01
+        # The report omits the fraction of the second, and the masters' upper bounds can decrease.
+        start_seconds = int(measure_cluster_time()) + 2
         wait_until(lambda: time.time() > start_seconds)
         self.start_time = datetime.fromtimestamp(start_seconds, timezone.utc).isoformat()
 
