@@ -14,6 +14,7 @@
 #include <absl/strings/str_format.h>
 
 #include "common/clock.h"
+#include "common/status.h"
 
 namespace rackfs {
 namespace {
@@ -124,6 +125,17 @@ std::optional<LocalFileIdentity> FindFileIdentity(const std::filesystem::path& p
 
 std::optional<LocalFileIdentity> FindFileIdentity(const FileDescriptor& descriptor) {
   return FindIdentityAt(descriptor.GetValue(), "");
+}
+
+absl::StatusOr<FileDescriptor> OpenParentDirectory(const std::filesystem::path& path,
+                                                   const LocalFileVersion& expected) {
+  const std::string parent_path = path.parent_path();
+  ASSIGN_OR_RETURN(FileDescriptor parent, OpenLocalFile(parent_path, O_PATH | O_DIRECTORY));
+  ASSIGN_OR_RETURN(const LocalFileStatus status,
+                   GetLocalFileStatusAt(parent.GetValue(), "", /*follows_symlink=*/false));
+  if (status.version.IsSameFile(expected)) return parent;
+  return absl::FailedPreconditionError(
+      absl::StrFormat("local directory %s was replaced during the copy", parent_path));
 }
 
 // A store through a shared mapping updates the times only if the page is clean.

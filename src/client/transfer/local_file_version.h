@@ -67,6 +67,10 @@ absl::StatusOr<LocalFileStatus> GetLocalFileStatus(const std::string& path, bool
 std::optional<LocalFileIdentity> FindFileIdentity(const std::filesystem::path& path);
 std::optional<LocalFileIdentity> FindFileIdentity(const FileDescriptor& descriptor);
 
+// Opens the parent of `path` with O_PATH, or returns FailedPrecondition if it is not `expected`.
+absl::StatusOr<FileDescriptor> OpenParentDirectory(const std::filesystem::path& path,
+                                                   const LocalFileVersion& expected);
+
 // Makes every later change of a regular file, which has `version`, change its version, or returns
 // false.
 bool EnableChangeDetection(const LocalFile& file, const LocalFileVersion& version);

@@ -103,6 +103,15 @@ class DescriptorSource final : public UploadSource {
   Description description_;
 };
 
+absl::StatusOr<FileDescriptor> OpenSource(const std::filesystem::path& path, int flags,
+                                          const std::optional<LocalFileVersion>& expected_parent) {
+  if (!expected_parent) return OpenLocalFile(path, flags);
+  ASSIGN_OR_RETURN(const FileDescriptor parent, OpenParentDirectory(path, *expected_parent));
+  FileDescriptor file(openat(parent.GetValue(), path.filename().c_str(), flags | O_CLOEXEC));
+  if (!file.IsValid()) return MakeLocalError("cannot open local file", path.string());
+  return file;
+}
+
 absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
                                          PublishOptions target, const TransferOptions& options,
                                          std::string source_identity) {
@@ -123,12 +132,13 @@ absl::StatusOr<FileInfo> UploadLocalFile(Client& client, const LocalFile& file,
 
 absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
                                         const PublishOptions& target,
-                                        const TransferOptions& options) {
+                                        const TransferOptions& options,
+                                        const std::optional<LocalFileVersion>& expected_parent) {
   // The first read of a named pipe then waits for its writer, and notices a stop request.
   std::error_code ignored_error;
   const int flags =
       O_RDONLY | (std::filesystem::is_fifo(local_path, ignored_error) ? O_NONBLOCK : 0);
-  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenLocalFile(local_path, flags));
+  ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenSource(local_path, flags, expected_parent));
   const LocalFile file(descriptor.GetValue(), local_path, options.stop_token);
   return UploadLocalFile(client, file, target, options, GetSourceIdentity(local_path));
 }

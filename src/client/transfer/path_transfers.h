@@ -11,9 +11,11 @@
 
 namespace rackfs {
 
-absl::StatusOr<FileInfo> UploadFromPath(Client& client, const std::string& local_path,
-                                        const PublishOptions& target,
-                                        const TransferOptions& options);
+// Fails if the parent of `local_path` is not `expected_parent`, if that is set.
+absl::StatusOr<FileInfo> UploadFromPath(
+    Client& client, const std::string& local_path, const PublishOptions& target,
+    const TransferOptions& options,
+    const std::optional<LocalFileVersion>& expected_parent = std::nullopt);
 
 // With `options.overwrite`, replaces no other file than `replaced_file`.
 absl::StatusOr<FileInfo> DownloadToPath(Client& client, const FileReference& source,

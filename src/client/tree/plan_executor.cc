@@ -73,6 +73,7 @@ absl::Status PlanExecutor::PlanAndExecute(TreeTransferResult& result) {
       !(plan.early_deletions.empty() && plan.late_deletions.empty())) {
     RETURN_IF_ERROR(CheckNotFrozen(client_, plan.directories.back().source.file.file_id));
   }
+  for (const auto& [path, source] : plan.directories) source_directories_[path] = &source;
   if (options_.report_total_bytes) options_.report_total_bytes(plan.total_bytes);
   RETURN_IF_ERROR(PrepareDestination(plan));
   result.has_started = true;
@@ -184,7 +185,7 @@ bool PlanExecutor::IsCompleteCopy(const PlannedCopy& copy) const {
   if (!MayAdoptExistingFile(copy)) return false;
   const auto local = GetLocalFileStatus(GetLocalPath(copy.path), dereference_);
   if (!local.ok() || !S_ISREG(local->mode)) return false;
-  const absl::StatusOr<FileInfo> file = client_.GetFileInfo(GetStoredPath(copy.path)).Get();
+  const absl::StatusOr<FileInfo> file = client_.GetFileInfo(GetStoredFile(copy.path)).Get();
   if (!file.ok() || file->modification_time_unix_ns != local->version.modification_time_unix_ns ||
       FindModeAttribute(*file).value_or(kDefaultFileMode) != (local->mode & ALLPERMS)) {
     return false;
@@ -198,7 +199,7 @@ bool PlanExecutor::IsCompleteCopy(const PlannedCopy& copy) const {
 
 absl::Status PlanExecutor::CompareFiles(const std::string& path) const {
   absl::Status difference = absl::FailedPreconditionError("the files differ");
-  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetStoredPath(path)).Get());
+  ASSIGN_OR_RETURN(const FileInfo file, client_.GetFileInfo(GetStoredFile(path)).Get());
   const auto local_target = dereference_ ? std::nullopt : FindLocalSymlinkTarget(path);
   if (file.is_directory || local_target != FindSymlinkTarget(file)) return difference;
   if (local_target) return absl::OkStatus();
@@ -226,6 +227,16 @@ TransferOptions PlanExecutor::MakeFileOptions() const {
   options.stop_token = options_.stop_token;
   options.digest_algorithm = options_.digest_algorithm;
   return options;
+}
+
+const TreeEntry& PlanExecutor::GetSourceParent(const std::string& path) const {
+  return *source_directories_.at(std::filesystem::path(path).parent_path());
+}
+
+FileReference PlanExecutor::GetStoredFile(const std::string& path) const {
+  if (direction_ == Direction::kUpload) return GetStoredPath(path);
+  return MakeRelativePath(GetSourceParent(path).file.file_id,
+                          std::filesystem::path(path).filename());
 }
 
 std::optional<std::string> PlanExecutor::FindLocalSymlinkTarget(const std::string& path) const {

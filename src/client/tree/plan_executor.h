@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <semaphore>
 #include <string>
 
@@ -45,7 +46,7 @@ class PlanExecutor {
       const TransferPlan& plan,
       const std::function<absl::Status(const PlannedDirectory&)>& visit_directory) const;
 
-  // Files are copied by path, so the copy may span a replaced directory and its successor.
+  // The copy of a directory that has been replaced is incomplete or outdated.
   absl::Status CheckStoredDirectoryId(const std::string& path, uint64_t file_id,
                                       bool allows_absence) const;
 
@@ -69,6 +70,11 @@ class PlanExecutor {
   std::string GetStoredPath(const std::string& path) const {
     return stored_tree_.GetFullPath(path);
   }
+  // The directory of the source in which `path` was listed. Files are read from that one, so that a
+  // temporary replacement of a directory mixes no trees.
+  const TreeEntry& GetSourceParent(const std::string& path) const;
+  // The stored file to read or compare for `path`.
+  FileReference GetStoredFile(const std::string& path) const;
   std::optional<std::string> FindLocalSymlinkTarget(const std::string& path) const;
   Client& GetClient() const { return client_; }
   const TreeTransferOptions& GetOptions() const { return options_; }
@@ -89,6 +95,8 @@ class PlanExecutor {
   const size_t large_job_count_;
   const size_t thread_count_;
   std::counting_semaphore<> large_job_slots_;
+  // Points into the plan, and is constant during the copies.
+  std::map<std::string, const TreeEntry*> source_directories_;
 };
 
 }  // namespace rackfs

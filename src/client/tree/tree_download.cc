@@ -147,7 +147,7 @@ class TreeDownload final : public PlanExecutor {
     const DownloadOptions options = {
         .overwrite = ReplacesFiles(), .transfer = MakeFileOptions(), .sync_directory = false};
     const absl::Status status =
-        DownloadToPath(GetClient(), GetStoredPath(copy.path), local_path, options, replaced_file)
+        DownloadToPath(GetClient(), GetStoredFile(copy.path), local_path, options, replaced_file)
             .status();
     RETURN_IF_ERROR(AcceptIdenticalFile(status, copy));
     // Whoever wrote the identical file may not have synced it.

@@ -129,10 +129,11 @@ class TreeUpload final : public PlanExecutor {
     ASSIGN_OR_RETURN(PublishOptions target, MakeTarget(copy));
     SetModeAttribute(source.mode, target.attributes);
     // A small file would be written to the chunkservers before its publication is refused.
-    absl::Status status =
-        copy.action == TreeAction::kCompare && !ReplacesFiles()
-            ? absl::AlreadyExistsError(target.path + " already exists")
-            : UploadFromPath(GetClient(), local_path, target, MakeFileOptions()).status();
+    absl::Status status = copy.action == TreeAction::kCompare && !ReplacesFiles()
+                              ? absl::AlreadyExistsError(target.path + " already exists")
+                              : UploadFromPath(GetClient(), local_path, target, MakeFileOptions(),
+                                               GetSourceParent(copy.path).local_version)
+                                    .status();
     if (!absl::IsAlreadyExists(status)) return status;
     const bool needs_verification = !EnableChangeDetection(local_path, source.version);
     RETURN_IF_ERROR(AcceptIdenticalFile(status, copy));
@@ -154,6 +155,9 @@ class TreeUpload final : public PlanExecutor {
   absl::Status UploadSymlink(const PlannedCopy& copy) const {
     ASSIGN_OR_RETURN(PublishOptions target, MakeTarget(copy));
     const std::optional<std::string> link_target = FindLocalSymlinkTarget(copy.path);
+    RETURN_IF_ERROR(
+        OpenParentDirectory(GetLocalPath(copy.path), GetSourceParent(copy.path).local_version)
+            .status());
     if (!link_target) {
       return absl::AbortedError(
           absl::StrFormat("%s is no longer a symbolic link", GetLocalPath(copy.path)));

@@ -129,6 +129,44 @@ def test_download_does_not_mix_two_trees(shared_cluster, directory, tmp_path, su
     assert download.returncode == 1
 
 
+@pytest.mark.parametrize("command", ["put", "get"])
+def test_copy_does_not_mix_in_a_temporary_replacement(shared_cluster, directory, tmp_path, command):
+    if command == "put":
+        paths = [create_tree(tmp_path / name, name.encode()) for name in "ab"]
+        copied_directory = f"{directory}/a/inner"
+    else:
+        paths = [f"{directory}/{name}" for name in "ab"]
+        for path in paths:
+            store_tree(shared_cluster, path, path[-1].encode())
+
+    def exchange_sources():
+        if command == "get":
+            exchange_paths(shared_cluster, *paths)
+            return
+        for source, destination in zip([*paths, tmp_path / "c"], [tmp_path / "c", *paths]):
+            source.rename(destination)
+
+    def read_origins():
+        if command == "get":
+            return [path.read_bytes()[:1] for path in tmp_path.glob("a/inner/[0-9]")]
+        if count_files(shared_cluster, directory) == 0:
+            return []
+        return [shared_cluster.read_file(f"{copied_directory}/{name}")[:1]
+                for name in shared_cluster.list_names(copied_directory)]
+
+    process = start_slow_copy(shared_cluster, command, paths[0],
+                              directory if command == "put" else tmp_path)
+    wait_until(read_origins)
+    with pause_process(process):
+        exchange_sources()
+    wait_until(lambda: process.poll() is not None or len(read_origins()) >= 3)
+    exchange_sources()
+    process.wait(COMMAND_TIMEOUT_SECONDS)
+
+    assert set(read_origins()) == {b"a"}
+    assert process.returncode != 0 or len(read_origins()) == len(NAMES)
+
+
 def test_tree_upload_needs_no_timeout_for_each_directory_level(cluster, tmp_path):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     root = tmp_path / "source"
