@@ -402,7 +402,9 @@ Task<absl::StatusOr<bool>> CheckStripeOfPart(ClientContext& context, const Exten
   absl::StatusOr<PartCheck> result = co_await VerifyStripe(context, stripe_id);
   if (!result.ok()) {
     states.erase(stripe_id);
-    if (!absl::IsPermissionDenied(result.status())) co_return result.status();
+    if (!absl::IsPermissionDenied(result.status()) && !absl::IsUnimplemented(result.status())) {
+      co_return result.status();
+    }
     stripe_checks.has_unverified_stripe = true;
     co_return false;
   }

@@ -13,8 +13,18 @@
 namespace rackfs {
 namespace {
 
-bool IsDamaged(const ReplicaAudit& replica) {
+bool HasInvalidBytes(const ReplicaAudit& replica) {
   return replica.has_damaged_metadata || !replica.damaged_ranges.empty();
+}
+
+bool IsDamaged(const ReplicaAudit& replica) {
+  return replica.is_sealed && HasInvalidBytes(replica);
+}
+
+// An interrupted append and the padding of release 0.2.0 leave such bytes after the committed
+// length, which only the masters know.
+bool IsUnverifiable(const ReplicaAudit& replica) {
+  return !replica.is_sealed && HasInvalidBytes(replica);
 }
 
 uint64_t CountOpenReplicas(const DiskAudit& audit) {
@@ -63,17 +73,20 @@ void PrintAudit(const std::string& directory, const DiskAudit& audit) {
   uint64_t total_bytes = 0;
   for (const ReplicaAudit& replica : audit.replicas) {
     total_bytes += replica.length;
+    const char* state = replica.is_sealed ? "damaged" : "damaged or uncommitted";
     for (const DamagedRange& range : replica.damaged_ranges) {
-      PrintLine(absl::StrFormat("%s/%s: %s: damaged", directory, replica.path,
-                                FormatByteRange(range.offset, range.length)));
+      PrintLine(absl::StrFormat("%s/%s: %s: %s", directory, replica.path,
+                                FormatByteRange(range.offset, range.length), state));
     }
     if (replica.has_damaged_metadata) {
-      PrintLine(absl::StrFormat("%s/%s: damaged metadata", directory, replica.path));
+      PrintLine(absl::StrFormat("%s/%s: %s metadata", directory, replica.path, state));
     }
   }
-  PrintLine(absl::StrFormat("%s: disk %016x, %s (%s), %d damaged", directory, audit.disk_id,
-                            FormatCount(audit.replicas.size(), "replica"), FormatSize(total_bytes),
-                            std::ranges::count_if(audit.replicas, IsDamaged)));
+  PrintLine(absl::StrFormat("%s: disk %016x, %s (%s), %d damaged, %d unverifiable", directory,
+                            audit.disk_id, FormatCount(audit.replicas.size(), "replica"),
+                            FormatSize(total_bytes),
+                            std::ranges::count_if(audit.replicas, IsDamaged),
+                            std::ranges::count_if(audit.replicas, IsUnverifiable)));
   if (const uint64_t count = CountOpenReplicas(audit)) {
     PrintLine(absl::StrFormat("%s: only `rackfs fsck --deep` can check the length of %s", directory,
                               FormatCount(count, "open replica")));
@@ -84,6 +97,7 @@ absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json,
   const std::vector<absl::StatusOr<DiskAudit>> audits = AuditDirectories(directories);
   JsonArrayPrinter json_printer;
   uint64_t damaged_count = 0;
+  uint64_t unverifiable_count = 0;
   uint64_t open_count = 0;
   absl::Status first_error;
   for (size_t index = 0; index < audits.size(); ++index) {
@@ -92,6 +106,7 @@ absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json,
       continue;
     }
     damaged_count += std::ranges::count_if(audits[index]->replicas, IsDamaged);
+    unverifiable_count += std::ranges::count_if(audits[index]->replicas, IsUnverifiable);
     open_count += CountOpenReplicas(*audits[index]);
     is_json ? json_printer.PrintElement(ConvertAuditToJson(directories[index], *audits[index]))
             : PrintAudit(directories[index], *audits[index]);
@@ -102,6 +117,12 @@ absl::Status RunAudit(const std::vector<std::string>& directories, bool is_json,
     return absl::FailedPreconditionError(
         absl::StrFormat("found %s; `rackfs fsck --deep` names the files and starts their repair",
                         FormatCount(damaged_count, "damaged replica")));
+  }
+  if (unverifiable_count > 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "cannot tell damage from an interrupted append in %s; `rackfs fsck --deep` checks the "
+        "committed bytes",
+        FormatCount(unverifiable_count, "open replica")));
   }
   if (open_count == 0 || allows_open) return absl::OkStatus();
   // A file that has lost its last records equals an earlier, valid state of the replica.

@@ -158,7 +158,11 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
 }
 
 void LeaderTerm::FillSafetyStatus(proto::ClusterStatus& status) const {
-  const std::optional<SafetyCensus::Result> result = safety_census_.GetResult();
+  // The lost history of a frozen cluster may have deleted any replica.
+  const bool is_confirmed = context_.GetState().GetFreezeReason().empty() &&
+                            !IsAwaitingServerQuorum(context_.GetRestoreState());
+  const std::optional<SafetyCensus::Result> result =
+      is_confirmed ? safety_census_.GetResult() : std::nullopt;
   const size_t zone_count = context_.GetCatalog().GetZoneCount();
   proto::ClusterStatus::FailureTolerance& tolerance = *status.mutable_failure_tolerance();
   if (status.has_cold()) {

@@ -221,4 +221,5 @@ def test_audit_reports_an_open_replica_without_its_last_record(cluster):
             "audit", node.data_directory, *options)
     assert b"fsck --deep" in cluster.run_command("audit", "--allow-open", node.data_directory)
     os.truncate(path, file_sizes[0] - 2 * SECTOR_BYTES)
-    assert "1 damaged replica" in cluster.get_error("audit", "--allow-open", node.data_directory)
+    error = cluster.get_error("audit", "--allow-open", node.data_directory)
+    assert "cannot tell damage from an interrupted append in 1 open replica" in error

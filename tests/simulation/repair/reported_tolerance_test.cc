@@ -217,6 +217,7 @@ TEST_F(ColdReportTest, FrozenMastersDoNotVouchForDeletedMembers) {
 
   const FileCheck check = CheckFile(/*verify_data=*/false);
 
+  EXPECT_FALSE(FetchStatus().parity().has_tolerated_server_failures());
   EXPECT_THAT(check.recoverable_ranges, testing::IsEmpty());
   EXPECT_THAT(check.lost_ranges, testing::Not(testing::IsEmpty()));
 }
