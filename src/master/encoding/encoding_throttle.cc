@@ -22,6 +22,7 @@ constexpr double kFullRateJobsPerServer = 0.8;
 constexpr size_t kMaxJobCount = 1024;
 // The streams of a disk share its read-ahead memory. With more, it would mostly seek.
 constexpr size_t kMaxInputsPerDisk = 32;
+constexpr size_t kReservedSlotDivisor = 4;
 
 struct ClusterCapacity {
   size_t server_count = 0;
@@ -72,10 +73,14 @@ bool EncodingThrottle::HasSpace(uint64_t byte_count) const {
          term_.GetWritableSpace().byte_count / kWritableSpaceDivisor;
 }
 
-bool EncodingThrottle::HasFreeSlot() {
+bool EncodingThrottle::HasFreeSlot(bool is_for_new_chunks) {
   RefreshLimit();
-  return jobs_.size() < job_limit_ &&
-         input_count_ < kMaxInputsPerDisk * term_.GetContext().GetCatalog().GetDiskCount() &&
+  const auto is_below = [&](size_t count, size_t limit) {
+    return count < limit - (is_for_new_chunks ? 0 : limit / kReservedSlotDivisor);
+  };
+  return is_below(jobs_.size(), job_limit_) &&
+         is_below(input_count_,
+                  kMaxInputsPerDisk * term_.GetContext().GetCatalog().GetDiskCount()) &&
          GetPolicyFraction() > 0;
 }
 

@@ -43,8 +43,9 @@ class EncodingThrottle {
   // of its sources, so many slow ones leave less of the budget unused than a few fast ones.
   double GetRequestShare() const;
 
-  // True if another job could transfer now.
-  bool HasFreeSlot();
+  // True if another job could transfer now. A quarter of the slots is only for the jobs that give
+  // new chunks their first parity, so that those do not wait for long jobs to end.
+  bool HasFreeSlot(bool is_for_new_chunks = false);
 
   // Returns the fraction of the background capacity that the job may use now.
   double GetRateFraction(JobId job_id);

@@ -86,19 +86,13 @@ Task<> StripeEncoder::RunCompletePass() {
   co_await PlanUnprotectedChunks(planner);
   std::vector<StripePlan> replacements;
   for (StripePlan& plan : planner.TakeRemainingPlans()) {
-    const auto has_stripe = [&](const StripePlan::Member& member) {
-      return context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id) != nullptr;
-    };
-    if (std::ranges::all_of(plan.members, has_stripe)) {
+    if (!HasNewChunk(plan)) {
       replacements.push_back(std::move(plan));
     } else {
       co_await StartJob(std::move(plan));
     }
   }
-  for (StripePlan& plan : replacements) {
-    co_await RunShortPassIfDue(/*allows_narrow_stripes=*/true);
-    co_await StartJob(std::move(plan));
-  }
+  for (StripePlan& plan : replacements) co_await StartReplacement(std::move(plan));
 }
 
 Task<> StripeEncoder::RunShortPassIfDue(bool allows_narrow_stripes) {
@@ -142,7 +136,10 @@ Task<> StripeEncoder::PlanUnprotectedChunks(StripePlanner& planner) {
 }
 
 Task<> StripeEncoder::PlanChunk(StripePlanner& planner, ChunkId chunk_id, size_t& chunk_count) {
-  co_await AddPlan(planner, {.members = ListMembers({&chunk_id, 1}), .is_required = true});
+  if (const StripePlan plan = {.members = ListMembers({&chunk_id, 1}), .is_required = true};
+      !plan.members.empty()) {
+    if (auto full_plan = planner.AddPlan(plan)) co_await StartJob(*std::move(full_plan));
+  }
   if (++chunk_count % kChunksPerSlice == 0) {
     co_await context_.EndSlice();
   } else if (chunk_count % kChunksPerStep == 0) {
@@ -170,12 +167,14 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
       }
     }
     for (const StripeId stripe_id : stripe_ids) {
-      // The replacements can wait for slots for days, and their members have parity meanwhile.
       co_await RunShortPassIfDue(/*allows_narrow_stripes=*/true);
       if (!context_.IsActive()) co_return;
       const Stripe* stripe = get_stripes().FindStripe(stripe_id);
       if (stripe == nullptr || stripe->IsPending()) continue;
-      co_await AddPlan(planner, PlanReplacement(*stripe, merges_stripes));
+      if (const StripePlan plan = PlanReplacement(*stripe, merges_stripes); !plan.members.empty()) {
+        if (auto full_plan = planner.AddPlan(plan))
+          co_await StartReplacement(*std::move(full_plan));
+      }
       if (++work_count % kStripesPerSlice == 0) co_await context_.EndSlice();
     }
     if (!is_empty && ++work_count % kStripesPerSlice == 0) co_await context_.EndSlice();
@@ -216,13 +215,26 @@ std::vector<StripePlan::Member> StripeEncoder::ListMembers(
   return members;
 }
 
-Task<> StripeEncoder::AddPlan(StripePlanner& planner, StripePlan plan) {
-  if (plan.members.empty()) co_return;
-  if (auto complete_plan = planner.AddPlan(plan)) co_await StartJob(*std::move(complete_plan));
+bool StripeEncoder::HasNewChunk(const StripePlan& plan) const {
+  return context_.IsActive() &&
+         std::ranges::any_of(plan.members, [&](const StripePlan::Member& member) {
+           return context_.GetState().GetStripes().FindCommittedStripe(member.chunk_id) == nullptr;
+         });
+}
+
+// The replacements can wait for slots for days, and their members have parity meanwhile.
+Task<> StripeEncoder::StartReplacement(StripePlan plan) {
+  while (true) {
+    co_await RunShortPassIfDue(/*allows_narrow_stripes=*/true);
+    if (!context_.IsActive() || throttle_.HasFreeSlot()) break;
+    co_await context_.Sleep(kSlotPollInterval);
+  }
+  co_await StartJob(std::move(plan));
 }
 
 Task<> StripeEncoder::StartJob(StripePlan plan) {
-  while (context_.IsActive() && !throttle_.HasFreeSlot())
+  const bool has_new_chunk = HasNewChunk(plan);
+  while (context_.IsActive() && !throttle_.HasFreeSlot(has_new_chunk))
     co_await context_.Sleep(kSlotPollInterval);
   if (!co_await context_.EndSlice()) co_return;
   // Files may have been deleted during the wait.

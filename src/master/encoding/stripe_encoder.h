@@ -35,7 +35,9 @@ class StripeEncoder {
   StripePlan PlanReplacement(const Stripe& stripe, bool merges_stripes) const;
   // Omits the chunks that need no parity. The result is empty if another cannot be encoded now.
   std::vector<StripePlan::Member> ListMembers(std::span<const ChunkId> chunk_ids) const;
-  Task<> AddPlan(StripePlanner& planner, StripePlan plan);
+  bool HasNewChunk(const StripePlan& plan) const;
+  // Runs the short passes that become due until a slot is free.
+  Task<> StartReplacement(StripePlan plan);
   Task<> StartJob(StripePlan plan);
   Task<> RunJob(StripePlan plan, EncodingThrottle::JobId job_id);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const StripePlan& plan);
