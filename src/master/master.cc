@@ -110,7 +110,10 @@ struct Master::Components {
                  settings.GetSettings().control.handover),
         locator(runtime, keys, log, liveness, settings.GetSettings()),
         expiry_manager(runtime, log, settings.GetSettings(), settings.GetMemoryLimits()),
-        compactor(runtime, log, controller, expiry_manager, settings.GetSettings()),
+        compactor(runtime, log, controller, expiry_manager, settings.GetSettings(),
+                  proto::STORAGE_CLASS_STANDARD),
+        cold_compactor(runtime, log, controller, expiry_manager, settings.GetSettings(),
+                       proto::STORAGE_CLASS_COLD),
         team_load(runtime, rpc_server, master_client, paxos, options.name),
         client_service(runtime, rpc_server, chunkserver_client, keys, log, controller, locator,
                        expiry_manager, team_load, settings.GetMemoryLimits()),
@@ -133,6 +136,7 @@ struct Master::Components {
   ChunkLocator locator;
   ExpiryManager expiry_manager;
   Compactor compactor;
+  Compactor cold_compactor;
   TeamLoadTracker team_load;
   ClientService client_service;
   AdministrationService administration_service;
@@ -162,6 +166,7 @@ Task<absl::Status> Master::Start() {
   runtime_.Spawn(UpdateSnapshotCharges(runtime_, components_->log));
   components_->team_load.Start();
   components_->compactor.Start();
+  components_->cold_compactor.Start();
   runtime_.Spawn(MaintainParity(runtime_, components_->controller, components_->log.GetState(),
                                 components_->settings.GetSettings()));
   co_return absl::OkStatus();

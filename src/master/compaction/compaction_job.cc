@@ -11,12 +11,15 @@
 #include "common/metrics.h"
 #include "master/compaction/chunk_assembler.h"
 #include "master/control/placement/reserve_placement.h"
+#include "master/encoding/class_surveyor.h"
 
 namespace rackfs {
 namespace {
 
 // Bounds the share of the log that one job takes from clients.
 constexpr size_t kMaxPendingCommitCount = 8;
+// For the start of the encoding of a chunk with cold data.
+constexpr Duration kEncodingTimeout = 1h;
 
 // Returns the CRC32C of `range` from those of its copied extents, or nullopt if one of them differs
 // from the committed CRC. The source of a split extent has matched the committed CRC of its chunk.
@@ -63,6 +66,14 @@ bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>
          std::ranges::any_of(log.GetLog().GetMemberStatuses(), is_behind);
 }
 
+bool IsColdSource(LeaderTerm& term, ChunkId chunk_id) {
+  const ClusterState& state = term.GetContext().GetState();
+  return state.HasFeatureLevel(kFeatureLevel5) &&
+         state.GetChunks().FindChunk(chunk_id) != nullptr &&
+         state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD) &&
+         OccupiesColdStripe(term, chunk_id) && !LacksGoodReplica(state, chunk_id);
+}
+
 CompactionJob::CompactionJob(LeaderTerm& term, CommandLog& log, ExpiryManager& expiry_manager,
                              std::vector<CompactionRange> ranges)
     : term_(term),
@@ -82,6 +93,7 @@ Task<absl::Status> CompactionJob::RewriteRanges() {
   // Closing seals the chunk. If it fails, the session expires.
   request.mutable_close_session();
   status.Update((co_await Mutate(request)).status());
+  term_.GetChunkClasses().compacted_chunk_ids.erase(chunk_.chunk_id());
   co_return status;
 }
 
@@ -101,8 +113,45 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
   // Each copy has read its predecessor.
   ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {});
   CO_RETURN_IF_ERROR(co_await last_replica.VerifyReplica(chunk_));
+  if (HasColdSource()) CO_RETURN_IF_ERROR(co_await EncodeChunk());
   co_await SwapRanges(std::move(crc32cs));
   co_return absl::OkStatus();
+}
+
+bool CompactionJob::HasColdSource() const {
+  return std::ranges::any_of(ranges_, [&](const CompactionRange& range) {
+    return std::ranges::any_of(range.extents, [&](const proto::Extent& extent) {
+      return IsColdSource(term_, extent.chunk_id());
+    });
+  });
+}
+
+Task<absl::Status> CompactionJob::EncodeChunk() {
+  const ChunkId chunk_id = chunk_.chunk_id();
+  proto::MutationRequest request;
+  request.mutable_create_staging_file()->mutable_target()->set_path(
+      absl::StrFormat("/compaction-%016x", chunk_id));
+  CO_ASSIGN_OR_RETURN(const proto::MutationResponse response, co_await Mutate(request));
+  proto::Commit& commit = *request.mutable_commit();
+  commit.mutable_file()->set_file_id(response.file().file_id());
+  commit.mutable_record_append();
+  *commit.add_chunks() = chunk_;
+  commit.add_full_chunk_ids(chunk_id);
+  proto::Extent& extent = *commit.add_extents();
+  extent.set_chunk_id(chunk_id);
+  extent.set_length(chunk_.length());
+  extent.set_crc32c(chunk_.crc32c());
+  term_.GetChunkClasses().compacted_chunk_ids.insert(chunk_id);
+  CO_RETURN_IF_ERROR((co_await Mutate(std::move(request))).status());
+  const TimePoint deadline = context_.GetTime() + kEncodingTimeout;
+  while (co_await context_.Sleep(LeaderContext::kMaxWaitTime) && HasColdSource()) {
+    const StripeTable& stripes = context_.GetState().GetStripes();
+    is_encoded_ = stripes.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD) != nullptr;
+    if (is_encoded_) co_return absl::OkStatus();
+    if (context_.GetTime() > deadline && stripes.FindPendingStripe(chunk_id) == nullptr) break;
+  }
+  co_return absl::AbortedError(
+      absl::StrFormat("the copy of cold data was not encoded: chunk_id=%016x", chunk_id));
 }
 
 Task<absl::StatusOr<proto::AllocatedChunk>> CompactionJob::AllocateChunk() {
@@ -182,7 +231,7 @@ Task<> CompactionJob::SwapRanges(std::vector<uint32_t> extent_crc32cs) {
 Task<> CompactionJob::SwapRange(const CompactionRange& range, proto::Extent replacement) {
   proto::MutationRequest request;
   proto::Commit& commit = *request.mutable_commit();
-  *commit.add_chunks() = chunk_;
+  if (!is_encoded_) *commit.add_chunks() = chunk_;
   *commit.add_extents() = std::move(replacement);
   commit.mutable_file()->set_file_id(range.file_id);
   commit.mutable_compact()->set_offset(range.file_offset);

@@ -15,6 +15,10 @@ namespace rackfs {
 bool MustWaitForMaster(const CommandLog& log, const std::vector<CompactionRange>& ranges,
                        bool is_space_scarce);
 
+// True if a copy of bytes of the chunk needs a cold stripe before a file uses it. The log allows
+// that from feature level 5 on. The extents of a damaged chunk cannot wait for it.
+bool IsColdSource(LeaderTerm& term, ChunkId chunk_id);
+
 // Rewrites file ranges into one new chunk. To the state machine it is an ordinary writer with a
 // session, so the rules that seal a client's chunk, or collect an abandoned one, cover it too.
 //
@@ -39,6 +43,9 @@ class CompactionJob {
   Task<absl::StatusOr<std::vector<uint32_t>>> WriteFirstReplica(DiskIndex disk);
 
   Task<absl::Status> CopyReplica(DiskIndex source, DiskIndex destination);
+  // Seals the chunk, which a staging file of the session then references, and waits for its stripe.
+  Task<absl::Status> EncodeChunk();
+  bool HasColdSource() const;
   Task<> SwapRanges(std::vector<uint32_t> extent_crc32cs);
   Task<> SwapRange(const CompactionRange& range, proto::Extent replacement);
 
@@ -54,6 +61,7 @@ class CompactionJob {
   uint64_t last_sequence_ = 0;
   absl::btree_set<uint64_t> pending_sequences_;
   proto::ChunkSummary chunk_;
+  bool is_encoded_ = false;
   bool has_unreadable_source_ = false;
 };
 

@@ -27,6 +27,13 @@ constexpr Duration kPausePerSlice = 10ms;
 
 bool IsClusterFull(const DiskCatalog& catalog) { return !catalog.AcceptsNewChunks(); }
 
+bool CanEncodeColdCopies(LeaderTerm& term) {
+  const LeaderContext& context = term.GetContext();
+  return context.GetState().HasFeatureLevel(kFeatureLevel5) &&
+         context.GetState().GetStripes().GetCommittedColdCount() > 0 &&
+         !term.GetChunkClasses().status.code().empty() && !IsClusterFull(context.GetCatalog());
+}
+
 // True unless all extents of sparse chunks can be copied before the first of those chunks is freed.
 // Their size is at most that of the unreferenced bytes.
 bool IsSpaceScarce(const LeaderContext& context) {
@@ -49,14 +56,17 @@ Task<> Compactor::RunPasses() {
     const absl::StatusOr<std::shared_ptr<LeaderTerm>> term = controller_.GetTerm();
     slice_count = 1;
     // A plan that is made while compaction is paused would be outdated when it resumes.
-    if (term.ok() && GetCompactionRateFraction(**term) > 0) slice_count = co_await RunPass(**term);
+    if (term.ok() && GetCompactionRateFraction(**term) > 0 &&
+        (!is_cold_ || CanEncodeColdCopies(**term)))
+      slice_count = co_await RunPass(**term);
   }
 }
 
 Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   LeaderContext& context = term.GetContext();
-  const auto is_chunk_readable = [&context](ChunkId chunk_id) {
-    return FindSourceDisk(context, chunk_id).has_value();
+  const auto is_chunk_readable = [&](ChunkId chunk_id) {
+    return IsColdSource(term, chunk_id) == is_cold_ &&
+           FindSourceDisk(context, chunk_id).has_value();
   };
   const uint64_t salvage_bytes = ComputeWritableBytes(context) / kSalvageSpaceDivisor;
   CompactionPlanner planner(log_.GetState(), {.chunk_bytes = settings_.chunk_bytes,
@@ -153,7 +163,9 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   if (batch.ranges.empty()) co_return;
   LeaderContext& context = term.GetContext();
   const size_t disk_count = context.GetCatalog().GetDiskCount();
-  co_await jobs_.WaitForCapacity(std::clamp<size_t>(disk_count / kDisksPerJob, 1, kMaxJobCount));
+  // The chunks of concurrent cold jobs share their stripes.
+  const size_t job_count = is_cold_ ? kMaxJobCount : disk_count / kDisksPerJob;
+  co_await jobs_.WaitForCapacity(std::clamp<size_t>(job_count, 1, kMaxJobCount));
   // Later jobs would take the remaining space without completing the chunks of the failed one.
   if (is_out_of_space_) co_return;
   while (GetCompactionRateFraction(term) == 0) {

@@ -17,18 +17,21 @@
 namespace rackfs {
 
 // On the leader, periodically searches all files for ranges to compact, and packs those into jobs
-// of one chunk each. docs/design/compaction.md describes the protocol.
+// of one chunk each. docs/design/compaction.md describes the protocol. The jobs for cold data wait
+// for their stripes, so each storage class has a compactor of its own.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class Compactor {
  public:
   Compactor(Runtime& runtime, CommandLog& log, ClusterController& controller,
-            ExpiryManager& expiry_manager, const MasterSettings& settings)
+            ExpiryManager& expiry_manager, const MasterSettings& settings,
+            proto::StorageClass storage_class)
       : runtime_(runtime),
         log_(log),
         controller_(controller),
         expiry_manager_(expiry_manager),
         settings_(settings),
+        is_cold_(storage_class == proto::STORAGE_CLASS_COLD),
         jobs_(runtime) {}
 
   void Start() { runtime_.Spawn(RunPasses()); }
@@ -69,6 +72,7 @@ class Compactor {
   ClusterController& controller_;
   ExpiryManager& expiry_manager_;
   const MasterSettings& settings_;
+  const bool is_cold_;
   TaskGroup jobs_;
   // A job of the current pass has failed for lack of space.
   bool is_out_of_space_ = false;

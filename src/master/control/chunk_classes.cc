@@ -32,6 +32,7 @@ void ChunkClasses::UseMap::AddUse(ChunkSlot slot, Use use) {
 
 TargetClass ChunkClasses::GetTargetClass(ChunkId chunk_id) const {
   if (endangered_chunk_ids_.contains(chunk_id)) return TargetClass::kStandard;
+  if (compacted_chunk_ids.contains(chunk_id)) return TargetClass::kCold;
   const Use use = uses_.GetUse(GetChunkSlot(chunk_id));
   if (use == Use::kStandard) return TargetClass::kStandard;
   return use == Use::kCold ? TargetClass::kCold : TargetClass::kUnchanged;

@@ -63,6 +63,9 @@ class ChunkClasses {
   absl::btree_set<StripeId> vacated_stripe_ids;
   // The members of cold stripes that have three copies again, and now need a standard stripe.
   absl::btree_set<ChunkId> restored_chunk_ids;
+  // The copies that compaction has made of cold data. They need a cold stripe before files use
+  // them.
+  absl::btree_set<ChunkId> compacted_chunk_ids;
   // False if parity.enable or the number of servers rules out standard stripes.
   bool has_standard_parity = true;
   // The cold stripes that are to be replaced together with others.

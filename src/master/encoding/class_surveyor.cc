@@ -58,6 +58,7 @@ bool NeedsStandardStripe(LeaderTerm& term, ChunkId chunk_id) {
   const ClusterState& state = term.GetContext().GetState();
   const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
   return record != nullptr && record->referenced_bytes > 0 && !record->is_single_copy &&
+         !term.GetChunkClasses().compacted_chunk_ids.contains(chunk_id) &&
          !(state.GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD) &&
            OccupiesColdStripe(term, chunk_id));
 }

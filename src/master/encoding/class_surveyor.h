@@ -49,7 +49,8 @@ bool IsColdCandidate(LeaderTerm& term, ChunkId chunk_id);
 // True if the existing chunk is to stay in its cold stripe.
 bool OccupiesColdStripe(LeaderTerm& term, ChunkId chunk_id);
 
-// False for a chunk that is deleted, stays in a cold stripe, or still has the copy count one.
+// False for a chunk that is deleted, stays in or awaits a cold stripe, or still has the copy count
+// one.
 bool NeedsStandardStripe(LeaderTerm& term, ChunkId chunk_id);
 
 // Compares the storage rules with the stored state; see docs/design/cold-class.md. It fills the

@@ -78,7 +78,8 @@ Task<> ColdEncoder::RunSurveys() {
     // A further loss can make a stripe undecodable, whose other members then need three copies.
     const size_t latest_lost_count = term_.GetTracker().GetLostChunkIds().size();
     if (latest_lost_count > lost_count || (had_outage && !has_outage) ||
-        zone_version != latest_zone_version || classes_.has_changed_single_copy) {
+        zone_version != latest_zone_version || classes_.has_changed_single_copy ||
+        !classes_.compacted_chunk_ids.empty()) {
       due_time = std::min(due_time, earliest_time);
     }
     lost_count = latest_lost_count;
@@ -179,9 +180,16 @@ Task<bool> ColdEncoder::PlanChunks(Teams& teams, ColdCode code) {
     }
     planned_chunk_ids_.insert(chunk_id);
     const uint64_t length = context_.GetChunks().FindChunk(chunk_id)->length;
-    if (auto plan = team.planner.AddChunk({chunk_id, length, disks}))
+    if (auto plan =
+            team.planner.AddChunk({.chunk_id = chunk_id,
+                                   .length = length,
+                                   .disks = disks,
+                                   .is_required = classes_.compacted_chunk_ids.contains(chunk_id)}))
       plans.push_back(*std::move(plan));
   };
+  // No linked file uses these yet.
+  for (const ChunkId chunk_id : classes_.compacted_chunk_ids)
+    plan_chunk(chunk_id, {.is_cold = true, .is_due = true, .age_ms = quiet_ms});
   const bool is_continuation = scanner_.has_value();
   metadata::StorageScanner scanner =
       std::exchange(scanner_, std::nullopt).value_or(metadata::StorageScanner());
@@ -213,7 +221,10 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_al
       if (!regrouping.plans.empty()) co_await StartJob(std::move(regrouping.plans), code);
     }
     for (const ColdPlan& plan : remainder.plans) {
-      if (plan.replaced_stripe_id == 0 && (team.is_growing || !has_seen_all_files)) continue;
+      if (plan.replaced_stripe_id == 0 && (team.is_growing || !has_seen_all_files) &&
+          std::ranges::none_of(plan.members, &ColdPlan::Member::is_required)) {
+        continue;
+      }
       co_await StartJob(std::vector(1, plan), code);
     }
   }

@@ -54,6 +54,23 @@ bool IsSameRange(const Extent& extent, const proto::Extent& expected) {
          extent.GetLength() == expected.length();
 }
 
+// Checks the extents of a compaction whose copy was sealed and encoded before its commit.
+absl::Status ValidateSealedExtents(const ClusterState& cluster, const proto::Commit& commit) {
+  RETURN_IF_ERROR(cluster.CheckNotFrozen());
+  for (const proto::Extent& extent : commit.extents()) {
+    const ChunkRecord* chunk = cluster.GetChunks().FindChunk(extent.chunk_id());
+    if (chunk == nullptr || !chunk->is_sealed || chunk->referenced_bytes == 0 ||
+        extent.length() == 0 || !extent.has_crc32c() || extent.length() > chunk->length ||
+        extent.chunk_offset() > chunk->length - extent.length()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "extent is empty, has no CRC or lies outside the sealed, referenced chunks: "
+          "chunk_id=%016x chunk_offset=%d length=%d",
+          extent.chunk_id(), extent.chunk_offset(), extent.length()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status MakeStalePathError(FileId file_id) {
   return MakeFileChangedError(
       absl::StrFormat("a source was moved after its lookup: file_id=%d", file_id));
@@ -110,7 +127,10 @@ absl::Status Mutation::Commit(const proto::Commit& request) {
   RETURN_IF_ERROR(CheckItemCount("extents", request.extents_size()));
   RETURN_IF_ERROR(CheckItemCount("chunks", request.chunks_size()));
   RETURN_IF_ERROR(CheckItemCount("full_chunk_ids", request.full_chunk_ids_size()));
-  RETURN_IF_ERROR(tables_.cluster.ValidateCommit(session_id_, request));
+  const bool uses_sealed_chunks = is_server_ && request.has_compact() && request.chunks().empty() &&
+                                  tables_.cluster.HasFeatureLevel(kFeatureLevel5);
+  RETURN_IF_ERROR(uses_sealed_chunks ? ValidateSealedExtents(tables_.cluster, request)
+                                     : tables_.cluster.ValidateCommit(session_id_, request));
   absl::InlinedVector<Extent, 4> extents;
   for (const proto::Extent& extent : request.extents()) extents.emplace_back(extent);
 

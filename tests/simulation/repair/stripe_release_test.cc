@@ -281,6 +281,23 @@ TEST_P(StripeReleaseTest, CompactedColdChunkOfTheBackupIsRebuilt) {
   EXPECT_TRUE(ReadText(GetPath(0)) == content_.GetView());
 }
 
+TEST_P(StripeReleaseTest, CompactedFileStaysInAColdStripe) {
+  if (GetParam() < kFeatureLevel5) GTEST_SKIP() << "the log accepts only open chunks";
+  options_.master.compaction_interval = 2s;
+  StartWithColdFiles(12);
+  // The copy of this file must not share a chunk with that of the cold one.
+  ASSERT_OK(WriteFile("/standard"));
+  ASSERT_OK(client_.RunTask(client_.core->Truncate("/standard", kMiB / 4)));
+  const ChunkId source_id = CompactFile(0);
+  chunk_ids_[GetPath(0)] = ListChunkIds(GetPath(0)).front();
+  ASSERT_FALSE(LacksStripe(/*requires_cold=*/true));
+  EXPECT_TRUE(KeepsStripes(2min, /*requires_cold=*/true));
+  EXPECT_TRUE(WaitForConversion());
+  EXPECT_EQ(CountFiles(source_id), 0U);
+  EXPECT_EQ(CountFiles(chunk_ids_[GetPath(0)]), 1U);
+  EXPECT_TRUE(ReadText(GetPath(0)) == content_.GetView().substr(0, kMiB / 4));
+}
+
 TEST_P(StripeReleaseTest, HeldColdChunkKeepsItsStripeOnlyUntilTheNextBackup) {
   options_.master.compaction_interval = 2s;
   StartWithColdFiles(12);

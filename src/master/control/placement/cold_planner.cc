@@ -184,7 +184,7 @@ void ColdPlanner::PlanLeftovers(std::vector<ColdPlan::Member> members, Remainder
   });
   for (std::span<const ColdPlan::Member> rest = members; !rest.empty();) {
     const auto longest = rest.first(std::min(rest.size(), code_.data_count));
-    if (SavesSpace(longest)) {
+    if (SavesSpace(longest) || rest.front().is_required) {
       remainder.plans.push_back({.members = {longest.begin(), longest.end()}});
       rest = rest.subspan(longest.size());
     } else {

@@ -18,6 +18,8 @@ struct ColdPlan {
     DiskList disks;
     // Its committed cold stripe, or zero.
     StripeId stripe_id = 0;
+    // It replaces cold data, so it needs a stripe even if that saves no space.
+    bool is_required = false;
   };
 
   std::vector<Member> members;
