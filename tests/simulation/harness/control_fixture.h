@@ -19,7 +19,7 @@ using Nodes = std::vector<ServerNode*>;
 class ControlTest : public ::testing::Test {
  protected:
   void StartCluster(uint64_t chunk_count) {
-    cluster_.emplace(1, options_);
+    cluster_.emplace(seed_, options_);
     log_.emplace(GetWorld().GetEvents(), spdlog::level::critical);
     client_ = cluster_->StartClient("client");
     // Placement starts with the first three racks that register.
@@ -162,6 +162,7 @@ class ControlTest : public ::testing::Test {
     return ToSeconds(GetWorld().GetTime() - start_time) - bound_seconds;
   }
 
+  uint64_t seed_ = 1;
   SimulatedClusterOptions options_;
   LinkObserver observer_;
   std::optional<SimulatedCluster> cluster_;
