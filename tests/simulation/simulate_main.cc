@@ -40,14 +40,16 @@ struct Arguments {
   size_t job_count = std::thread::hardware_concurrency();
   bool is_fail_fast = false;
   bool requires_coverage = false;
+  bool checks_margins = false;
   std::string variant = "default";
   spdlog::level::level_enum log_level = spdlog::level::critical;
 };
 
 // Prints the violation. A single seed prints all of it, and also its statistics.
 int RunSeed(uint64_t seed, const Arguments& arguments) {
-  const SimulationResult result =
-      RunSimulation(kVariants.at(arguments.variant)(seed), arguments.log_level);
+  Scenario scenario = kVariants.at(arguments.variant)(seed);
+  if (arguments.checks_margins) AddMarginChecks(scenario);
+  const SimulationResult result = RunSimulation(scenario, arguments.log_level);
   const bool is_single_seed = arguments.first_seed == arguments.last_seed;
   const OperationCounts& counts = result.counts;
   if (is_single_seed) {
@@ -74,8 +76,9 @@ bool WaitForSeed(std::map<pid_t, uint64_t>& seeds_by_pid, const Arguments& argum
   if (wait_status == 0) return true;
   if (WIFSIGNALED(wait_status))
     absl::PrintF("seed=%d violation: signal=%d\n", seed, WTERMSIG(wait_status));
-  absl::PrintF("seed=%d failed; replay: rackfs_simulate --seed %d --variant %s --log-level info\n",
-               seed, seed, arguments.variant);
+  absl::PrintF(
+      "seed=%d failed; replay: rackfs_simulate --seed %d --variant %s%s --log-level info\n", seed,
+      seed, arguments.variant, arguments.checks_margins ? " --check-margins" : "");
   return false;
 }
 
@@ -141,6 +144,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_flag("--fail-fast", arguments.is_fail_fast, "Start no more seeds after a failure");
   app.add_flag("--require-coverage", arguments.requires_coverage,
                "With --seeds, fail unless each coverage probe is reached by a seed");
+  app.add_flag("--check-margins", arguments.checks_margins,
+               "Add lasting faults and the checks of margins to the variant parity or cold");
   app.add_option("--variant", arguments.variant, "Kind of scenario")
       ->check(CLI::IsMember(rackfs::kVariants));
   app.add_option("--jobs", arguments.job_count, "Concurrent seeds")->check(CLI::PositiveNumber);

@@ -21,6 +21,8 @@ struct FaultRecord {
   std::set<std::string> damaged_servers;
   // The servers that stay off after the other faults have ended.
   std::set<std::string> lost_servers;
+  // The servers that send heartbeats, but that no other server can reach.
+  std::set<std::string> blocked_servers;
 };
 
 }  // namespace rackfs

@@ -80,9 +80,9 @@ LogIndex GetAppliedIndex(const ServerNode* node) {
 
 }  // namespace
 
-absl::Status InvariantChecker::CheckMasters() {
+absl::Status InvariantChecker::CheckMasters(bool compares_states) {
   RecordSilences();
-  RETURN_IF_ERROR(CheckDigests());
+  if (compares_states) RETURN_IF_ERROR(CheckDigests());
   const ClusterState* state = FindCurrentState();
   if (state == nullptr) return absl::OkStatus();
   if (!state->GetFreezeReason().empty()) {

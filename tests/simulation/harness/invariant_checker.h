@@ -24,7 +24,7 @@ class InvariantChecker {
 
   // Checks that masters with equal applied indexes have equal states, and that no server was
   // declared dead without a fault that silenced it. Call several times per second.
-  absl::Status CheckMasters();
+  absl::Status CheckMasters(bool compares_states = true);
 
   // Checks that the bytes committed since the last call are synced in three racks. Replicas on
   // damaged servers count as intact.

@@ -227,6 +227,15 @@ Scenario DrawColdScenario(uint64_t seed) {
   return scenario;
 }
 
+void AddMarginChecks(Scenario& scenario) {
+  SeededRandom random(~scenario.seed + 1);
+  scenario.checks_margins = true;
+  for (uint64_t count = random.GetBelow(3); count > 0; --count) {
+    const size_t rack_index = random.GetBelow(scenario.cluster.rack_count);
+    scenario.cluster.extra_chunkserver_counts[rack_index] = random.GetInRange(1, 2);
+  }
+}
+
 Scenario DrawDefaultScenario(uint64_t seed) {
   if (seed % 4 != 0) return DrawScenario(seed);
   Scenario scenario = DrawStreamScenario(seed);

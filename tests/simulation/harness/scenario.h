@@ -51,6 +51,8 @@ struct Scenario {
   // A stream commits several times before its acknowledgement, and each sync hides an earlier
   // commit of unsynced bytes. This audits them all, which is too slow for long chunks.
   bool audits_every_commit = false;
+  // Runs the MarginChecker, and rounds of LastingFaults after the repair.
+  bool checks_margins = false;
 };
 
 // Returns a scenario with random settings and a random subset of the fault kinds.
@@ -85,6 +87,9 @@ Scenario DrawParityScenario(uint64_t seed);
 // Like DrawParityScenario(), with conversions between the storage classes. Of six seeds, two
 // restore backups and one rolls the masters back.
 Scenario DrawColdScenario(uint64_t seed);
+
+// Sets `checks_margins` in a parity or cold scenario, and may enlarge two of its racks.
+void AddMarginChecks(Scenario& scenario);
 
 // DrawScenario(), or for every fourth seed a stream scenario in which most syncs are deferred.
 Scenario DrawDefaultScenario(uint64_t seed);

@@ -25,7 +25,9 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, SimulatedClusterOptions option
                                            /*is_master=*/true));
   }
   for (size_t rack_index = 0; rack_index < options_.rack_count; ++rack_index) {
-    for (size_t index = 0; index < options_.chunkservers_per_rack; ++index) {
+    const size_t server_count =
+        options_.chunkservers_per_rack + options_.extra_chunkserver_counts[rack_index];
+    for (size_t index = 0; index < server_count; ++index) {
       ServerNode& node =
           AddNode(absl::StrFormat("chunkserver%d-%d", rack_index, index), GetRackName(rack_index),
                   /*is_master=*/false);

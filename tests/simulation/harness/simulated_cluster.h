@@ -21,6 +21,8 @@ struct SimulatedClusterOptions {
   size_t masters_per_rack = 1;
   size_t rack_count = 5;
   size_t chunkservers_per_rack = 2;
+  // By rack index, the chunkservers that a rack has in addition.
+  std::map<size_t, size_t> extra_chunkserver_counts;
   size_t disks_per_chunkserver = 1;
   // The chunkservers that register with the name of another host than their own.
   std::map<std::string, std::string> reported_hosts;

@@ -10,6 +10,8 @@
 #include "common/status.h"
 #include "runtime/synchronization.h"
 #include "simulation/harness/invariant_checker.h"
+#include "simulation/harness/lasting_faults.h"
+#include "simulation/harness/margin_checker.h"
 #include "simulation/harness/recovery_procedures.h"
 #include "simulation/harness/report_checker.h"
 #include "simulation/harness/simulation_log.h"
@@ -31,6 +33,11 @@ constexpr Duration kLoadTimeout = 1h;
 constexpr uint64_t kMinAcknowledgementsPerAudit = 5;
 // Shorter than most syncs.
 constexpr Duration kCommitAuditInterval = 1ms;
+// Shorter than the time from a command to the next one that depends on its effect on the disks.
+constexpr Duration kMarginCheckInterval = 20ms;
+constexpr size_t kLastingFaultRoundCount = 3;
+// Those rounds are long, and a difference between the masters persists.
+constexpr Duration kLastingFaultDigestInterval = 5s;
 
 // By path.
 using FileChecksums = std::map<std::string, uint32_t>;
@@ -69,9 +76,11 @@ class Simulation {
   SimulationResult RunPhases() {
     spdlog::info("scenario: {}", FormatScenario(scenario_));
     ScheduleMasterCheck();
+    if (scenario_.checks_margins) ScheduleMarginCheck();
     for (const auto phase :
          {&Simulation::CreateFiles, &Simulation::RunLoad, &Simulation::VerifyFiles,
-          &Simulation::WaitForRepair, &Simulation::DestroyMembers, &Simulation::RestoreBackups,
+          &Simulation::WaitForRepair, &Simulation::RunLastingFaults, &Simulation::DestroyMembers,
+          &Simulation::RestoreBackups,
           scenario_.ends_with_rollback ? &Simulation::RollBackMasters : &Simulation::PurgeFiles}) {
       if (context_.GetViolation().ok()) context_.ReportViolation((this->*phase)());
     }
@@ -157,6 +166,33 @@ class Simulation {
     injector_.RestoreLostRack();
     RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckMastersCaughtUp));
     return WaitForCondition(&InvariantChecker::CheckFullRedundancy);
+  }
+
+  absl::Status RunLastingFaults() {
+    if (!scenario_.checks_margins) return absl::OkStatus();
+    const auto check_promises = [this](InvariantChecker& /*checker*/) {
+      return margin_checker_.CheckPromisesAreMet();
+    };
+    const auto check_is_settled = [&](InvariantChecker& checker) {
+      RETURN_IF_ERROR(check_promises(checker));
+      return CheckIsEncoded(cluster_);
+    };
+    RETURN_IF_ERROR(WaitForCondition(check_promises));
+    digest_interval_ = kLastingFaultDigestInterval;
+    const absl::Cleanup reset_interval = [this] { digest_interval_ = kCheckInterval; };
+    LastingFaults faults(cluster_, fault_record_, scenario_.storage_class_weight > 0);
+    RETURN_IF_ERROR(faults.PrepareCluster());
+    for (size_t round = 0; round < kLastingFaultRoundCount; ++round) {
+      RETURN_IF_ERROR(WaitForCondition(check_is_settled));
+      RETURN_IF_ERROR(faults.StartFaults());
+      if (faults.IsRepairPossible() && world_.GetRandom().DrawBernoulli(0.6))
+        RETURN_IF_ERROR(AddContext(WaitForCondition(check_promises), "during a lasting fault"));
+      faults.EndFaults();
+      world_.RunFor(kHealthReportDelay);
+    }
+    RETURN_IF_ERROR(WaitForCondition(check_is_settled));
+    RETURN_IF_ERROR(WaitForCondition(&InvariantChecker::CheckFullRedundancy));
+    return faults.VerifyFiles();
   }
 
   absl::Status RestoreBackups() {
@@ -442,9 +478,19 @@ class Simulation {
   void ScheduleMasterCheck() {
     world_.GetEvents().ScheduleAfter(kCheckInterval, [this] {
       if (is_history_replaced_) return;
-      context_.ReportViolation(checker_.CheckMasters());
+      const bool compares_states = world_.GetTime() >= next_digest_time_;
+      if (compares_states) next_digest_time_ = world_.GetTime() + digest_interval_;
+      context_.ReportViolation(checker_.CheckMasters(compares_states));
       context_.ReportViolation(report_checker_.CheckLeader());
       ScheduleMasterCheck();
+    });
+  }
+
+  void ScheduleMarginCheck() {
+    world_.GetEvents().ScheduleAfter(kMarginCheckInterval, [this] {
+      if (is_history_replaced_ || !context_.GetViolation().ok()) return;
+      context_.ReportViolation(margin_checker_.CheckNoMarginIsLowered());
+      ScheduleMarginCheck();
     });
   }
 
@@ -481,6 +527,7 @@ class Simulation {
   FaultInjector injector_;
   InvariantChecker checker_{cluster_, fault_record_};
   ReportChecker report_checker_{cluster_};
+  MarginChecker margin_checker_{cluster_, fault_record_};
   std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<Workload*> weighted_workloads_;
   // For bursts. Their checks need no search through the orders of operations.
@@ -494,6 +541,8 @@ class Simulation {
   size_t running_worker_count_ = 0;
   uint64_t next_audit_count_ = 0;
   TimePoint next_commit_audit_time_;
+  Duration digest_interval_ = kCheckInterval;
+  TimePoint next_digest_time_;
 };
 
 }  // namespace
