@@ -174,7 +174,7 @@ showed this one, and the same setting removed it. `3db67328` fixes it.
 
 - The first check of `sync` required each file after a failed run to be a version of *its path*. It failed in four runs, because `sync` renames a directory before
   it updates or deletes the files in it. The manual promises whole files of several instants, so the check now accepts a whole version of any source file after a failed run.
-  A successful run must still equal one state of the whole tree.
+  A successful run must still equal one state of the whole tree. The first check was right, and [is back](bugs/0.4.0-N23-content-at-a-path-that-never-had-it.md).
 - With a cold rule on the whole team and `parity.interval = 3s`, short-lived files took the encoders' time, and only 35 to 107 MiB had one copy during the faults.
   With rules on the long-lived directories and 10 s, that is 150 to 440 MiB.
 - In one run, a paused `put` ended with SIGHUP. The shell that had started the audit exited at about that time, but no other process of its group ended, so the sender is unknown.

@@ -24,6 +24,8 @@ enum class MirrorAction : uint8_t {
   kDelete,
   // Someone else has written the file, which the mirror would change or delete.
   kConflict,
+  // Only the destination has the entry, which someone else has locked or made read-only.
+  kKeep,
 };
 
 struct MirrorChange {
@@ -87,5 +89,12 @@ struct MirrorResult {
 MirrorResult MirrorTree(Client& source, const std::string& source_directory, Client& destination,
                         const std::string& destination_directory,
                         const MirrorOptions& options = {});
+
+// Succeeds only if the last MirrorTree() has left `destination_directory` equal to one instant of
+// its source. If that call was interrupted while it changed the tree, this one applies the rest
+// without the source, for which `destination` must have a key of the same team. Of `options`, only
+// `stop_token` and `report_error` apply. The time in the result is by the clock of the source.
+MirrorResult FinishMirror(Client& destination, const std::string& destination_directory,
+                          const MirrorOptions& options = {});
 
 }  // namespace rackfs

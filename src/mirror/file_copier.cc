@@ -23,18 +23,13 @@ constexpr int kMaxPassCount = 3;
 constexpr size_t kFilesPerAddedClient = 1000;
 constexpr size_t kMaxAddedClientCount = 3;
 
-PublishOptions MakeTarget(const FileLocation& location, const std::optional<FileInfo>& original) {
-  PublishOptions target = {.path = MakeRelativePath(location.directory_id, location.name)};
-  if (original) {
-    target.overwrite = true;
-    target.expected_file_id = original->file_id;
-    target.expected_version = original->version;
-  }
-  return target;
+ContentPart MakeStagedPart(const FileGaps& gaps) {
+  return {gaps.file.file_id, gaps.file.version, gaps.file.size, SumRangeLengths(gaps.holes)};
 }
 
 absl::StatusOr<FileInfo> AppendStagingFile(Client& client, const FileInfo& file,
-                                           const FileInfo& staging_file, const FileUpdate& update) {
+                                           const ContentPart& staging_file,
+                                           const FileUpdate& update) {
   proto::MutationRequest request;
   proto::AppendStagingFile& append = *request.mutable_append_staging_file();
   append.set_file_id(file.file_id);
@@ -53,97 +48,143 @@ absl::StatusOr<FileInfo> AppendStagingFile(Client& client, const FileInfo& file,
 
 }  // namespace
 
-absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const FileLocation& location,
-                                                 const FileLocation& final_location,
-                                                 const std::optional<FileInfo>& original,
-                                                 const std::optional<Base>& base,
-                                                 const TransferOptions& options) {
-  PublishOptions target = MakeTarget(location, original);
-  target.attributes =
-      MakeFileUpdate(source_history_id_, file, {}, location, final_location).set_attributes;
-  target.modification_time_unix_ns = file.modification_time_unix_ns;
-  const uint64_t offset = base ? base->length : 0;
-  std::vector<ConcatenationSource> sources;
-  if (offset > 0) {
-    sources.push_back({FileReference::FromId(base->file.file_id), {0, offset}, base->file.version});
-    if (offset == file.size) return client_.Concatenate(sources, target).Get();
-  }
+absl::Status FileCopier::PrepareSmallCopies(size_t file_count) {
+  const size_t client_count = std::min(file_count / kFilesPerAddedClient, kMaxAddedClientCount);
+  if (source_ == nullptr) return absl::OkStatus();
+  RETURN_IF_ERROR(source_->GetSmallFileClients().AddClients(client_count));
+  return small_file_clients_.AddClients(client_count);
+}
 
+absl::StatusOr<bool> FileCopier::HasEqualPrefix(const FileInfo& file, const ContentPart& base) {
+  const FileRange range = {0, base.length};
+  ASSIGN_OR_RETURN(const uint32_t source_crc32c, source_->ComputeCrc32c(file, range));
+  ASSIGN_OR_RETURN(const FileChecksum checksum,
+                   client_.ComputeChecksum(FileReference::FromId(base.file_id), range).Get());
+  return checksum.crc32c == source_crc32c;
+}
+
+absl::StatusOr<bool> FileCopier::CanStreamFile(const FileInfo& file) {
+  if (file.size >= TransferTuning().min_parallel_bytes) return false;
+  ASSIGN_OR_RETURN(const std::vector<FileRange> holes, source_->ListHoles(file, {0, file.size}));
+  return holes.empty();
+}
+
+std::string FileCopier::GetStagingName(const FileInfo& file, uint64_t offset) const {
+  // Without the size and the path, a file that grows or moves keeps its staged data.
+  return absl::StrCat(state_.source_history_id, "/", state_.source_epoch_start_version, "/",
+                      file.file_id, "/", file.rewrite_version, "/", offset);
+}
+
+absl::StatusOr<ContentPart> FileCopier::StageContent(const FileInfo& file, uint64_t offset,
+                                                     const std::string& path, bool replaces_data,
+                                                     const TransferOptions& options) {
   BlockingExecutor executor(ClientLoop::FromClient(client_), options.stop_token);
   const TransferContext context = {executor, options};
   Transfer transfer = {file, {offset, file.size - offset}, context};
-  ASSIGN_OR_RETURN(std::vector<FileRange> holes, source_.ListHoles(file, transfer.range));
-  if (offset == 0 && holes.empty() && file.size < context.tuning.min_parallel_bytes) {
-    return file.size <= kMaxSmallFileBytes
-               ? CopyInOneCall(transfer, target)
-               : CopyToWriter(transfer, transfer.range, client_.CreateFile(target));
+  ASSIGN_OR_RETURN(const FileInfo staging_file,
+                   staging_area_.OpenFile(GetStagingName(file, offset), path, replaces_data));
+  const absl::StatusOr<FileGaps> gaps = FillStagingFile(transfer, staging_file);
+  DiscardIfFull(gaps.status(), staging_file.file_id);
+  RETURN_IF_ERROR(gaps.status());
+  return MakeStagedPart(*gaps);
+}
+
+absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std::string& path,
+                                                 const FileLocation& location,
+                                                 const std::optional<FileInfo>& original,
+                                                 const PreparedContent& content,
+                                                 const TransferOptions& options) {
+  PublishOptions target = {
+      .path = MakeRelativePath(location.directory_id, location.name),
+      .attributes = MakeFileUpdate(state_, file, {}, location, location).set_attributes,
+      .modification_time_unix_ns = file.modification_time_unix_ns};
+  if (original) {
+    // The id of the directory would follow it to where someone else has moved it.
+    target.path = destination_.GetRequestPath(path);
+    target.overwrite = true;
+    target.expected_file_id = original->file_id;
+    target.expected_version = original->version;
   }
-  return CopyThroughStagingFile(transfer, std::move(holes), target, [&](const FileInfo& staged) {
-    sources.push_back({FileReference::FromId(staged.file_id), {}, staged.version});
-    return client_.Concatenate(sources, target, {staged.file_id}).Get();
-  });
+  std::vector<ConcatenationSource> sources;
+  for (const ContentPart& part : {content.base, content.staged}) {
+    if (part.length == 0) continue;
+    sources.push_back({FileReference::FromId(part.file_id), {0, part.length}, part.version});
+  }
+  Client& client = small_file_clients_.SelectClient();
+  if (const uint64_t staging_file_id = content.staged.file_id; staging_file_id != 0) {
+    absl::StatusOr<FileInfo> copy = client.Concatenate(sources, target, {staging_file_id}).Get();
+    DiscardIfFull(copy.status(), staging_file_id);
+    return copy;
+  }
+  if (!sources.empty()) return client.Concatenate(sources, target).Get();
+  if (file.size == 0) return client.WriteFile(target, Buffer()).Get();
+
+  BlockingExecutor executor(ClientLoop::FromClient(client_), options.stop_token);
+  const TransferContext context = {executor, options};
+  Transfer transfer = {file, {0, file.size}, context};
+  if (file.size > kMaxSmallFileBytes) {
+    return CopyToWriter(transfer, transfer.range, client_.CreateFile(target));
+  }
+  ASSIGN_OR_RETURN(Buffer data, ReadSmallFile(transfer));
+  return client.WriteFile(target, std::move(data)).Get();
 }
 
 absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const FileLocation& location,
                                                 const FileLocation& final_location,
                                                 const FileInfo& original,
-                                                const TransferOptions& options) {
+                                                const ContentPart& staged) {
   // After another write, the FileOrigin in this update does not match the file.
-  const FileUpdate update =
-      MakeFileUpdate(source_history_id_, file, original, location, final_location);
-  if (original.size == file.size) {
+  const FileUpdate update = MakeFileUpdate(state_, file, original, location, final_location);
+  if (staged.length == 0) {
     return client_.UpdateFile(FileReference::FromId(original.file_id), update).Get();
   }
-  BlockingExecutor executor(ClientLoop::FromClient(client_), options.stop_token);
-  const TransferContext context = {executor, options};
-  Transfer transfer = {file, {original.size, file.size - original.size}, context};
-  ASSIGN_OR_RETURN(std::vector<FileRange> holes, source_.ListHoles(file, transfer.range));
-  return CopyThroughStagingFile(
-      transfer, std::move(holes), MakeTarget(location, original),
-      [&](const FileInfo& staged) { return AppendStagingFile(client_, original, staged, update); });
+  absl::StatusOr<FileInfo> copy = AppendStagingFile(client_, original, staged, update);
+  DiscardIfFull(copy.status(), staged.file_id);
+  return copy;
 }
 
-absl::Status FileCopier::PrepareSmallCopies(size_t file_count) {
-  const size_t client_count = std::min(file_count / kFilesPerAddedClient, kMaxAddedClientCount);
-  RETURN_IF_ERROR(source_.GetSmallFileClients().AddClients(client_count));
-  return small_file_clients_.AddClients(client_count);
-}
-
-absl::Status FileCopier::DiscardPartialCopies() const {
-  while (true) {
-    ASSIGN_OR_RETURN(const ListPage page,
-                     client_.ListStagingFiles({.prefix = GetStagingKeyPrefix()}).Get());
-    if (page.entries.empty()) return absl::OkStatus();
-    std::vector<uint64_t> file_ids;
-    file_ids.reserve(page.entries.size());
-    for (const FileInfo& file : page.entries) file_ids.push_back(file.file_id);
-    RETURN_IF_ERROR(client_.DiscardStagingFiles(std::move(file_ids)).Get());
+absl::StatusOr<ContentPart> FileCopier::FindStagedContent(const FileInfo& file, uint64_t offset,
+                                                          uint64_t hole_bytes) {
+  const absl::Status missing_error =
+      absl::FailedPreconditionError("the staged content has expired, or was discarded or lost");
+  const uint64_t length = file.size - offset;
+  ASSIGN_OR_RETURN(const std::optional<FileInfo> staged,
+                   staging_area_.FindFile(GetStagingName(file, offset)));
+  if (!staged || staged->size < length) return missing_error;
+  // A later run may have staged what was appended since, or have begun the file again.
+  if (staged->size > length) {
+    RETURN_IF_ERROR(
+        client_.Truncate(FileReference::FromId(staged->file_id), length).Get().status());
   }
+  ClientLoop& loop = ClientLoop::FromClient(client_);
+  ASSIGN_OR_RETURN(const FileGaps gaps,
+                   loop.StartOperation(loop.GetCore().FindFileGaps(staged->file_id)).Get());
+  const ContentPart part = MakeStagedPart(gaps);
+  if (part.length != length || part.hole_bytes != hole_bytes || !gaps.lost_ranges.empty()) {
+    return missing_error;
+  }
+  return part;
 }
 
-absl::StatusOr<FileInfo> FileCopier::CopyThroughStagingFile(Transfer& transfer,
-                                                            std::vector<FileRange> holes,
-                                                            const PublishOptions& target,
-                                                            const StagingConsumer& consume_file) {
-  // The key omits the size and the path, so a file that grows or moves keeps its staged data.
-  const std::string key = absl::StrCat(
-      GetStagingKeyPrefix(), source_history_id_, "/", source_.GetEpochStartVersion(), "/",
-      transfer.file.file_id, "/", transfer.file.rewrite_version, "/", transfer.range.offset);
-  ASSIGN_OR_RETURN(const FileInfo staging_file, client_.CreateStagingFile({target, key}).Get());
-  absl::StatusOr<FileInfo> file = FillStagingFile(transfer, std::move(holes), staging_file);
-  if (file.ok()) file = consume_file(*file);
-  const ErrorReason reason = GetReason(file.status());
+void FileCopier::DiscardIfFull(const absl::Status& status, uint64_t staging_file_id) {
+  const ErrorReason reason = GetReason(status);
   if (reason == ErrorReason::kQuotaExceeded || reason == ErrorReason::kNoSpace) {
-    client_.DiscardStagingFiles({staging_file.file_id}).Get().IgnoreError();
+    client_.DiscardStagingFiles({staging_file_id}).Get().IgnoreError();
   }
-  return file;
 }
 
-absl::StatusOr<FileInfo> FileCopier::FillStagingFile(Transfer& transfer,
-                                                     std::vector<FileRange> holes,
+absl::StatusOr<FileGaps> FileCopier::FillStagingFile(Transfer& transfer,
                                                      const FileInfo& staging_file) {
   const FileReference reference = FileReference::FromId(staging_file.file_id);
   const uint64_t size = transfer.range.length;
+  if (staging_file.size == 0 && transfer.range.offset == 0 && size <= kMaxSmallFileBytes) {
+    ASSIGN_OR_RETURN(Buffer data, ReadSmallFile(transfer));
+    ASSIGN_OR_RETURN(
+        FileInfo staged,
+        small_file_clients_.SelectClient().WriteAt(reference, 0, std::move(data)).Get());
+    return FileGaps{std::move(staged)};
+  }
+  ASSIGN_OR_RETURN(std::vector<FileRange> holes, source_->ListHoles(transfer.file, transfer.range));
   for (FileRange& hole : holes) hole.offset -= transfer.range.offset;
   if (!holes.empty() || staging_file.size > size) {
     RETURN_IF_ERROR(client_.Truncate(reference, size).Get().status());
@@ -153,12 +194,12 @@ absl::StatusOr<FileInfo> FileCopier::FillStagingFile(Transfer& transfer,
                            client_.OpenWriterAt(reference, segment.offset))
         .status();
   };
+  FileGaps gaps;
   const auto fill_gaps = [&]() -> Task<absl::StatusOr<FileInfo>> {
     TransferExecutor& executor = transfer.context.executor;
     for (int pass_count = 0; pass_count <= kMaxPassCount; ++pass_count) {
-      CO_ASSIGN_OR_RETURN(
-          const FileGaps gaps,
-          co_await executor.StartOperation(executor.GetCore().FindFileGaps(reference.file_id)));
+      CO_ASSIGN_OR_RETURN(gaps, co_await executor.StartOperation(
+                                    executor.GetCore().FindFileGaps(reference.file_id)));
       std::vector<FileRange> ranges = ListMissingRanges(gaps, size, holes);
       if (pass_count == 0) {
         CO_RETURN_IF_ERROR(
@@ -171,12 +212,13 @@ absl::StatusOr<FileInfo> FileCopier::FillStagingFile(Transfer& transfer,
     co_return absl::AbortedError(
         absl::StrFormat("staged data keeps being lost: pass_count=%d", kMaxPassCount));
   };
-  return BlockingExecutor::RunTransfer(fill_gaps());
+  RETURN_IF_ERROR(BlockingExecutor::RunTransfer(fill_gaps()).status());
+  return gaps;
 }
 
 absl::StatusOr<FileInfo> FileCopier::CopyToWriter(Transfer& transfer, FileRange range,
                                                   const FileWriter& writer) {
-  RETURN_IF_ERROR(source_.ReadRange(transfer.file, range, [&](const Buffer& data) {
+  RETURN_IF_ERROR(source_->ReadRange(transfer.file, range, [&](const Buffer& data) {
     RETURN_IF_ERROR(writer.Write(data).Get());
     copied_bytes_ += data.size();
     return transfer.state.RecordProgress(data.size());
@@ -184,16 +226,11 @@ absl::StatusOr<FileInfo> FileCopier::CopyToWriter(Transfer& transfer, FileRange 
   return writer.Close().Get();
 }
 
-absl::StatusOr<FileInfo> FileCopier::CopyInOneCall(Transfer& transfer,
-                                                   const PublishOptions& target) {
-  ASSIGN_OR_RETURN(Buffer content, source_.ReadSmallFile(transfer.file));
+absl::StatusOr<Buffer> FileCopier::ReadSmallFile(Transfer& transfer) {
+  ASSIGN_OR_RETURN(Buffer content, source_->ReadSmallFile(transfer.file));
   RETURN_IF_ERROR(transfer.state.RecordProgress(transfer.range.length));
   copied_bytes_ += transfer.range.length;
-  return small_file_clients_.SelectClient().WriteFile(target, std::move(content)).Get();
-}
-
-std::string FileCopier::GetStagingKeyPrefix() const {
-  return absl::StrCat("rackfs-sync-1/", destination_.directory.file_id, "/");
+  return content;
 }
 
 }  // namespace rackfs::mirror

@@ -7,11 +7,30 @@
 
 #include <absl/status/statusor.h>
 
+#include "client/file_gaps.h"
 #include "client/transfer/transfer_state.h"
 #include "mirror/held_tree.h"
 #include "mirror/mirror_attributes.h"
+#include "mirror/staging_area.h"
 
 namespace rackfs::mirror {
+
+// The first `length` bytes of one version of a file in the cluster of the destination.
+struct ContentPart {
+  uint64_t file_id = 0;
+  uint64_t version = 0;
+  uint64_t length = 0;
+  // Only for a staging file.
+  uint64_t hole_bytes = 0;
+};
+
+// Where the destination has the content of a source file. A part that it lacks has no length.
+struct PreparedContent {
+  // The prefix that an existing file has.
+  ContentPart base;
+  // The rest, in a staging file.
+  ContentPart staged;
+};
 
 // Gives files of the destination the content and properties of source files, each in one mutation.
 // A copy of a large file continues from the data that an interrupted one has staged.
@@ -19,33 +38,39 @@ namespace rackfs::mirror {
 // Thread ownership: thread-safe. Lifetime: the arguments of the constructor must outlive it.
 class FileCopier {
  public:
-  FileCopier(HeldTree& source, uint64_t source_history_id, const TreeRoot& destination)
-      : source_(source), source_history_id_(source_history_id), destination_(destination) {}
-
-  // The first `length` bytes of the destination's `file` are those of the source.
-  struct Base {
-    FileInfo file;
-    uint64_t length = 0;
-  };
+  // Without `source`, only the content that an earlier run has staged is available.
+  FileCopier(HeldTree* source, const MirrorState& state, const TreeRoot& destination)
+      : source_(source), state_(state), destination_(destination) {}
 
   // Adds event loops for that many small files. Must precede the copies.
   absl::Status PrepareSmallCopies(size_t file_count);
   size_t GetClientCount() const { return small_file_clients_.GetClientCount(); }
 
-  // Publishes a copy of `file` at `location`, which must still have `original`, or nothing. The
-  // caller then renames it if `final_location` differs.
-  absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const FileLocation& location,
-                                       const FileLocation& final_location,
+  // True if `base` has the bytes of `file`, by their checksums.
+  absl::StatusOr<bool> HasEqualPrefix(const FileInfo& file, const ContentPart& base);
+  // True if PublishCopy() needs no staged content for `file`.
+  absl::StatusOr<bool> CanStreamFile(const FileInfo& file);
+  // The name in the StagingArea of the content of `file` from `offset` on.
+  std::string GetStagingName(const FileInfo& file, uint64_t offset) const;
+  // The arguments after `offset` are as for StagingArea::OpenFile().
+  absl::StatusOr<ContentPart> StageContent(const FileInfo& file, uint64_t offset,
+                                           const std::string& path, bool replaces_data,
+                                           const TransferOptions& options);
+  // Returns the result of the StageContent() of an earlier run, which had `hole_bytes`.
+  absl::StatusOr<ContentPart> FindStagedContent(const FileInfo& file, uint64_t offset,
+                                                uint64_t hole_bytes);
+
+  // Publishes a copy of `file` at `path`, which must still have `original`, or nothing.
+  absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const std::string& path,
+                                       const FileLocation& location,
                                        const std::optional<FileInfo>& original,
-                                       const std::optional<Base>& base,
+                                       const PreparedContent& content,
                                        const TransferOptions& options);
-  // Appends the rest of `file`, if any, to its prefix `original`.
+  // Appends `staged`, if it has a length, to `original`, which is at `location`. The caller then
+  // renames it if `final_location` differs.
   absl::StatusOr<FileInfo> UpdateCopy(const FileInfo& file, const FileLocation& location,
                                       const FileLocation& final_location, const FileInfo& original,
-                                      const TransferOptions& options);
-
-  // Discards what interrupted copies into the destination have staged.
-  absl::Status DiscardPartialCopies() const;
+                                      const ContentPart& staged);
 
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
@@ -58,23 +83,18 @@ class FileCopier {
     TransferState state{context, range.length};
   };
 
-  // Receives the complete staging file, and consumes it if it succeeds.
-  using StagingConsumer = std::function<absl::StatusOr<FileInfo>(const FileInfo&)>;
-
-  absl::StatusOr<FileInfo> CopyThroughStagingFile(Transfer& transfer, std::vector<FileRange> holes,
-                                                  const PublishOptions& target,
-                                                  const StagingConsumer& consume_file);
-  absl::StatusOr<FileInfo> FillStagingFile(Transfer& transfer, std::vector<FileRange> holes,
-                                           const FileInfo& staging_file);
+  absl::StatusOr<FileGaps> FillStagingFile(Transfer& transfer, const FileInfo& staging_file);
   absl::StatusOr<FileInfo> CopyToWriter(Transfer& transfer, FileRange range,
                                         const FileWriter& writer);
-  absl::StatusOr<FileInfo> CopyInOneCall(Transfer& transfer, const PublishOptions& target);
-  std::string GetStagingKeyPrefix() const;
+  absl::StatusOr<Buffer> ReadSmallFile(Transfer& transfer);
+  // Discards the staging file if `status` shows that it takes space which others need.
+  void DiscardIfFull(const absl::Status& status, uint64_t staging_file_id);
 
-  HeldTree& source_;
-  const uint64_t source_history_id_;
+  HeldTree* const source_;
+  const MirrorState& state_;
   const TreeRoot& destination_;
   Client& client_ = destination_.client;
+  const StagingArea staging_area_{destination_};
   ClientPool small_file_clients_{client_};
   std::atomic<uint64_t> copied_bytes_ = 0;
 };

@@ -26,8 +26,6 @@ class HeldTree {
   // Brings `tree` to an instant, whose content stays readable until the destruction.
   absl::Status HoldInstant(TrackedTree& tree);
 
-  uint64_t GetEpochStartVersion() const { return root_.epoch_start_version; }
-
   // Passes `range` of `file` to `consume_data`, in order.
   absl::Status ReadRange(const FileInfo& file, FileRange range,
                          const std::function<absl::Status(Buffer)>& consume_data);

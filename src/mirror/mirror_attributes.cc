@@ -23,7 +23,7 @@ constexpr std::array kOriginFields = {&FileOrigin::history_id,
                                       &FileOrigin::own_rewrite_version,
                                       &FileOrigin::property_crc32c,
                                       &FileOrigin::location_crc32c,
-                                      &FileOrigin::previous_location_crc32c};
+                                      &FileOrigin::placement_crc32cs};
 constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::source_epoch_start_version,
                                      &MirrorState::source_directory_id,
@@ -32,14 +32,20 @@ constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::destination_directory_id,
                                      &MirrorState::destination_version,
                                      &MirrorState::exclusion_crc32c,
-                                     &MirrorState::deletes_extraneous};
+                                     &MirrorState::deletes_extraneous,
+                                     &MirrorState::is_source_confirmed,
+                                     &MirrorState::settled_version,
+                                     &MirrorState::run_id,
+                                     &MirrorState::publishing_version};
+// Format 1 has this many fields, and format 2 has more.
+constexpr size_t kFirstFormatFieldCount = 9;
 
-// The value is the format version 1 and the fields in hexadecimal, separated by spaces.
+// The value is the format and the fields in hexadecimal, separated by spaces. A MirrorState has at
+// most 184 bytes, which is below kMaxMirrorAttributeBytes.
 template <typename Record, size_t FieldCount>
 std::string EncodeRecord(const Record& record,
                          const std::array<uint64_t Record::*, FieldCount>& fields) {
-  static_assert(1 + FieldCount * 17 <= kMaxMirrorAttributeBytes);
-  std::string value = "1";
+  std::string value = FieldCount == kFirstFormatFieldCount ? "1" : "2";
   for (const auto field : fields) absl::StrAppend(&value, " ", absl::Hex(record.*field));
   return value;
 }
@@ -50,9 +56,13 @@ std::optional<Record> FindRecord(const FileInfo& file, const char* key,
   const auto attribute = file.attributes.find(key);
   if (attribute == file.attributes.end()) return std::nullopt;
   const std::vector<absl::string_view> words = absl::StrSplit(attribute->second, ' ');
-  if (words.size() != FieldCount + 1 || words[0] != "1") return std::nullopt;
+  if (words[0] != "1" && words[0] != "2") return std::nullopt;
+  const size_t field_count = words[0] == "1" ? kFirstFormatFieldCount : FieldCount;
+  if (words.size() != field_count + 1) {
+    return std::nullopt;
+  }
   Record record;
-  for (size_t index = 0; index < FieldCount; ++index) {
+  for (size_t index = 0; index < field_count; ++index) {
     const absl::string_view word = words[index + 1];
     const auto [end, error] = std::from_chars(word.begin(), word.end(), record.*fields[index], 16);
     if (error != std::errc() || end != word.end()) return std::nullopt;
@@ -83,7 +93,22 @@ uint32_t ComputePropertyCrc32c(int64_t modification_time_unix_ns, const Attribut
   return ExtendCrc32c(0, text);
 }
 
+uint32_t ComputeVersionCrc32c(uint64_t version) { return ExtendCrc32c(0, absl::StrCat(version)); }
+
+Attributes EncodeOrigin(FileOrigin origin, const MirrorState& state, const FileLocation& location,
+                        const FileLocation& final_location) {
+  origin.location_crc32c = final_location.ComputeCrc32c();
+  origin.placement_crc32cs =
+      uint64_t{ComputeVersionCrc32c(state.settled_version)} << 32 | location.ComputeCrc32c();
+  return {{kMirrorOriginAttribute, EncodeRecord(origin, kOriginFields)}};
+}
+
 }  // namespace
+
+FileLocation FindLocation(const PartialTree& tree, const std::string& path) {
+  const std::optional<FileInfo> parent = tree.FindFile(GetParentPath(path));
+  return {parent && parent->is_directory ? parent->file_id : 0, path.substr(path.rfind('/') + 1)};
+}
 
 uint32_t FileLocation::ComputeCrc32c() const {
   return ExtendCrc32c(0, MakeRelativePath(directory_id, name));
@@ -91,7 +116,11 @@ uint32_t FileLocation::ComputeCrc32c() const {
 
 bool FileOrigin::HasLocation(const FileLocation& location) const {
   const uint32_t crc32c = location.ComputeCrc32c();
-  return crc32c == location_crc32c || crc32c == previous_location_crc32c;
+  return crc32c == location_crc32c || crc32c == static_cast<uint32_t>(placement_crc32cs);
+}
+
+bool FileOrigin::IsWrittenAt(uint64_t settled_version) const {
+  return placement_crc32cs >> 32 == ComputeVersionCrc32c(settled_version);
 }
 
 std::optional<FileOrigin> FileOrigin::FindInFile(const FileInfo& file) {
@@ -110,7 +139,12 @@ bool FileOrigin::IsUnchanged(const FileInfo& file) const {
 }
 
 std::optional<MirrorState> MirrorState::FindInDirectory(const FileInfo& directory) {
-  return FindRecord(directory, kMirrorStateAttribute, kStateFields);
+  std::optional<MirrorState> state = FindRecord(directory, kMirrorStateAttribute, kStateFields);
+  if (state && directory.attributes.at(kMirrorStateAttribute).starts_with('1')) {
+    state->is_source_confirmed = 1;
+    state->settled_version = state->destination_version;
+  }
+  return state;
 }
 
 Attributes MirrorState::EncodeAttribute() const {
@@ -137,24 +171,25 @@ FileUpdate MakePropertyUpdate(const FileInfo& source, const FileInfo& destinatio
   return update;
 }
 
-FileUpdate MakeFileUpdate(uint64_t source_history_id, const FileInfo& source,
+FileUpdate MakeFileUpdate(const MirrorState& state, const FileInfo& source,
                           const FileInfo& destination, const FileLocation& location,
                           const FileLocation& final_location) {
   FileUpdate update = MakePropertyUpdate(source, destination);
-  const uint32_t location_crc32c = location.ComputeCrc32c();
-  const uint32_t final_crc32c = final_location.ComputeCrc32c();
   const FileOrigin origin = {
-      source_history_id,
+      state.source_history_id,
       source.file_id,
       source.version,
       source.rewrite_version,
       source.size,
       destination.rewrite_version,
-      ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes),
-      final_crc32c,
-      location_crc32c == final_crc32c ? 0 : location_crc32c};
-  update.set_attributes[kMirrorOriginAttribute] = EncodeRecord(origin, kOriginFields);
+      ComputePropertyCrc32c(source.modification_time_unix_ns, update.set_attributes)};
+  update.set_attributes.merge(EncodeOrigin(origin, state, location, final_location));
   return update;
+}
+
+FileUpdate MakeDirectoryRenameUpdate(const MirrorState& state, const FileLocation& location,
+                                     const FileLocation& final_location) {
+  return {.set_attributes = EncodeOrigin({}, state, location, final_location)};
 }
 
 }  // namespace rackfs::mirror

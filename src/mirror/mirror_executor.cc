@@ -29,20 +29,45 @@ bool IsInterference(const absl::Status& status) {
 
 }  // namespace
 
+absl::Status MirrorExecutor::StageFiles(const MirrorPlan& plan,
+                                        const PreparedContents* earlier_contents) {
+  is_staged_ = true;
+  return VisitFiles(
+      plan.files, /*transfers_data=*/true, [&](const PlannedFile& planned) -> absl::Status {
+        ASSIGN_OR_RETURN(const PreparedContent content,
+                         PrepareContent(planned, /*may_stream=*/false, earlier_contents));
+        const uint64_t file_id = source_tree_.FindFile(planned.path)->file_id;
+        const MutexLock lock(mutex_);
+        contents_[file_id] = content;
+        return absl::OkStatus();
+      });
+}
+
+PreparedContents MirrorExecutor::GetPreparedContents() {
+  const MutexLock lock(mutex_);
+  return contents_;
+}
+
+absl::Status MirrorExecutor::GetEntryError() {
+  const MutexLock lock(mutex_);
+  return failure_.ok() ? interference_ : failure_;
+}
+
 absl::Status MirrorExecutor::ExecutePlan(const MirrorPlan& plan) {
   const PathFunction delete_entry = std::bind_front(&MirrorExecutor::DeleteEntry, this);
-  for (const PlannedRename& rename : plan.directory_renames) {
-    RETURN_IF_ERROR(RunJob(rename.path, [&] { return RenameDirectory(rename); }));
-    const MutexLock lock(mutex_);
-    RETURN_IF_ERROR(interference_);
-  }
+  RETURN_IF_ERROR(VisitRenames(plan.directory_renames, &MirrorExecutor::RenameDirectory));
   RETURN_IF_ERROR(VisitByDepth(plan.blocking_paths, /*is_deepest_first=*/true, delete_entry));
   RETURN_IF_ERROR(VisitByDepth(plan.created_directories, /*is_deepest_first=*/false,
                                std::bind_front(&MirrorExecutor::CreateDirectory, this)));
-  RETURN_IF_ERROR(CopyFiles(plan.files));
+  RETURN_IF_ERROR(VisitRenames(plan.directory_successors, &MirrorExecutor::CopyStorageRule));
+  RETURN_IF_ERROR(VisitFiles(plan.files, /*transfers_data=*/!is_staged_,
+                             std::bind_front(&MirrorExecutor::CopyFile, this)));
+  RETURN_IF_ERROR(GetEntryError());
   RETURN_IF_ERROR(VisitByDepth(plan.deleted_paths, /*is_deepest_first=*/true, delete_entry));
-  return VisitByDepth(plan.updated_directories, /*is_deepest_first=*/false,
-                      std::bind_front(&MirrorExecutor::UpdateDirectory, this));
+  RETURN_IF_ERROR(GetEntryError());
+  RETURN_IF_ERROR(VisitByDepth(plan.updated_directories, /*is_deepest_first=*/false,
+                               std::bind_front(&MirrorExecutor::UpdateDirectory, this)));
+  return GetEntryError();
 }
 
 absl::Status MirrorExecutor::RenameDirectory(const PlannedRename& rename) {
@@ -53,10 +78,30 @@ absl::Status MirrorExecutor::RenameDirectory(const PlannedRename& rename) {
       RETURN_IF_ERROR(CreateDirectory(parent));
     }
   }
+  const FileInfo directory = *destination_tree_.FindFile(rename.path);
+  RETURN_IF_ERROR(CheckVersion(rename.old_path, directory));
+  const FileUpdate update = MakeDirectoryRenameUpdate(
+      *state_store_.GetState(), GetLocation(rename.old_path), GetLocation(rename.path));
+  RETURN_IF_ERROR(
+      client_.UpdateFile(FileReference::FromId(directory.file_id), update).Get().status());
   return client_
       .Rename(destination_.GetRequestPath(rename.old_path),
               destination_.GetRequestPath(rename.path))
       .Get();
+}
+
+absl::Status MirrorExecutor::CopyStorageRule(const PlannedRename& successor) {
+  const auto get_class = [&](const std::string& path) {
+    return client_.GetStorageClass(destination_.GetRequestPath(path)).Get();
+  };
+  const absl::StatusOr<StorageInfo> info = get_class(successor.old_path);
+  // A file of the source can have taken the old path.
+  if (absl::IsNotFound(info.status())) return absl::OkStatus();
+  RETURN_IF_ERROR(info.status());
+  if (info->rule_path.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const StorageInfo parent_info, get_class(GetParentPath(successor.old_path)));
+  if (info->rule_path == parent_info.rule_path) return absl::OkStatus();
+  return client_.SetStorageClass(destination_.GetRequestPath(successor.path), info->rule).Get();
 }
 
 absl::Status MirrorExecutor::CreateDirectory(const std::string& path) {
@@ -85,7 +130,10 @@ absl::Status MirrorExecutor::DeleteEntry(const std::string& path) {
 absl::Status MirrorExecutor::CheckVersion(const std::string& path, const FileInfo& original) {
   ASSIGN_OR_RETURN(const FileInfo current,
                    client_.GetFileInfo(destination_.GetRequestPath(path)).Get());
-  if (current.version == original.version) return absl::OkStatus();
+  if (current.file_id == original.file_id && current.version == original.version &&
+      (original.is_directory || current.change_time_unix_ns == original.change_time_unix_ns)) {
+    return absl::OkStatus();
+  }
   return WithReason(absl::AbortedError("the file has been written since its comparison"),
                     ErrorReason::kFileChanged);
 }
@@ -98,10 +146,13 @@ FileLocation MirrorExecutor::GetLocation(const std::string& path) {
   return location;
 }
 
-absl::Status MirrorExecutor::CopyFiles(const std::deque<PlannedFile>& files) {
-  RETURN_IF_ERROR(copier_.PrepareSmallCopies(std::ranges::count_if(files, [](const auto& file) {
-    return file.copied_bytes > 0 && file.copied_bytes <= kMaxSmallFileBytes;
-  })));
+absl::Status MirrorExecutor::VisitFiles(const std::deque<PlannedFile>& files, bool transfers_data,
+                                        const FileFunction& visit_file) {
+  if (transfers_data) {
+    RETURN_IF_ERROR(copier_.PrepareSmallCopies(std::ranges::count_if(files, [](const auto& file) {
+      return file.copied_bytes > 0 && file.copied_bytes <= kMaxSmallFileBytes;
+    })));
+  }
   std::counting_semaphore<> large_job_slots(
       static_cast<ptrdiff_t>(std::clamp<size_t>(options_.job_count, 1, kMaxLargeJobCount)));
   ParallelJobs jobs(std::min(files.size(), kThreadsPerClient * copier_.GetClientCount()),
@@ -109,71 +160,128 @@ absl::Status MirrorExecutor::CopyFiles(const std::deque<PlannedFile>& files) {
   for (const PlannedFile& file : files) {
     // Released also if the job is discarded.
     std::shared_ptr<void> slot;
-    if (file.copied_bytes > kMaxSmallJobBytes) {
+    if (transfers_data && file.copied_bytes > kMaxSmallJobBytes) {
       large_job_slots.acquire();
       slot = {nullptr, [&](void*) { large_job_slots.release(); }};
     }
-    RETURN_IF_ERROR(jobs.AddJob(
-        [this, &file, slot] { return RunJob(file.path, [&] { return CopyFile(file); }); }));
+    RETURN_IF_ERROR(
+        jobs.AddJob([&, slot] { return RunJob(file.path, [&] { return visit_file(file); }); }));
   }
   return FinishJobs(jobs);
 }
 
+absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
+    const PlannedFile& planned, bool may_stream, const PreparedContents* earlier_contents) {
+  const FileInfo file = *source_tree_.FindFile(planned.path);
+  PreparedContent content;
+  if (!planned.base_path.empty()) {
+    const FileInfo base = *destination_tree_.FindFile(planned.base_path);
+    content.base = {base.file_id, base.version, planned.prefix.length};
+  }
+  const bool is_certain = planned.prefix.is_certain || content.base.length == 0;
+  if (earlier_contents != nullptr && (!is_certain || planned.copied_bytes > 0)) {
+    // Its base may be in the trash by now.
+    const auto earlier = earlier_contents->find(file.file_id);
+    content = earlier == earlier_contents->end() ? PreparedContent() : earlier->second;
+    if (content.base.length == file.size) return content;
+    ASSIGN_OR_RETURN(content.staged, copier_.FindStagedContent(file, content.base.length,
+                                                               content.staged.hole_bytes));
+    return content;
+  }
+  if (!is_certain) {
+    ASSIGN_OR_RETURN(const bool is_equal, copier_.HasEqualPrefix(file, content.base));
+    if (!is_equal) content.base = {};
+  }
+  if (content.base.length == file.size) return content;
+  const bool is_appended = ChangesBase(planned, content);
+  if (may_stream && content.base.length == 0 && !is_appended) {
+    ASSIGN_OR_RETURN(const bool is_streamed, copier_.CanStreamFile(file));
+    if (is_streamed) return content;
+  }
+  const bool replaces_data = !is_appended && FindOriginalFile(planned.path).has_value();
+  ASSIGN_OR_RETURN(content.staged, copier_.StageContent(file, content.base.length, planned.path,
+                                                        replaces_data, MakeTransferOptions()));
+  return content;
+}
+
+bool MirrorExecutor::ChangesBase(const PlannedFile& planned, const PreparedContent& content) const {
+  if (!planned.changes_base) return false;
+  const FileInfo base = *destination_tree_.FindFile(planned.base_path);
+  return content.base.file_id == base.file_id && content.base.length == base.size;
+}
+
 absl::Status MirrorExecutor::CopyFile(const PlannedFile& planned) {
   const FileInfo file = *source_tree_.FindFile(planned.path);
-  TransferOptions options = {.stop_token = options_.stop_token};
-  if (options_.make_file_options && planned.copied_bytes > 0) {
-    options.report_progress = options_.make_file_options().report_progress;
-  }
-  // A rename comes last, so that a kill leaves a file which the next plan recognizes as its own.
-  const std::string& path = planned.changes_base ? planned.base_path : planned.path;
-  ASSIGN_OR_RETURN(const std::optional<FileCopier::Base> base, ConfirmBase(planned, file));
-  const FileLocation final_location = GetLocation(planned.path);
-  const FileLocation location = path == planned.path ? final_location : GetLocation(path);
-  absl::StatusOr<FileInfo> copy;
-  if (!base || !planned.changes_base) {
-    copy =
-        copier_.PublishCopy(file, location, final_location, FindOriginalFile(path), base, options);
-  } else if (planned.action == MirrorAction::kUpdate && HasEqualProperties(file, base->file)) {
-    copy = base->file;
+  PreparedContent content;
+  if (is_staged_) {
+    const MutexLock lock(mutex_);
+    content = contents_.at(file.file_id);
   } else {
-    copy = copier_.UpdateCopy(file, location, final_location, base->file, options);
+    ASSIGN_OR_RETURN(content, PrepareContent(planned, /*may_stream=*/true, nullptr));
+    RETURN_IF_ERROR(state_store_.CheckRecentlyCurrent());
   }
-  RETURN_IF_ERROR(copy.status());
-  if (path != planned.path) {
-    const std::optional<FileInfo> replaced = FindOriginalFile(planned.path);
-    if (replaced) RETURN_IF_ERROR(CheckVersion(planned.path, *replaced));
-    RETURN_IF_ERROR(client_
-                        .Rename(MakeRelativePath(location.directory_id, location.name),
-                                MakeRelativePath(final_location.directory_id, final_location.name),
-                                {replaced.has_value(), replaced ? replaced->file_id : 0})
-                        .Get());
+  FileInfo copy;
+  if (ChangesBase(planned, content)) {
+    ASSIGN_OR_RETURN(copy, ChangeBase(planned, file, content.staged));
+  } else {
+    const bool is_streamed = content.base.length + content.staged.length < file.size;
+    ASSIGN_OR_RETURN(copy,
+                     copier_.PublishCopy(file, planned.path, GetLocation(planned.path),
+                                         FindOriginalFile(planned.path), content,
+                                         is_streamed ? MakeTransferOptions() : TransferOptions()));
   }
-  if (copy->retain_until_unix_ms >= file.retain_until_unix_ms) return absl::OkStatus();
+  if (copy.retain_until_unix_ms >= file.retain_until_unix_ms) return absl::OkStatus();
   return client_
-      .UpdateFile(FileReference::FromId(copy->file_id),
+      .UpdateFile(FileReference::FromId(copy.file_id),
                   {.retain_until_unix_ms = file.retain_until_unix_ms})
       .Get()
       .status();
 }
 
-absl::StatusOr<std::optional<FileCopier::Base>> MirrorExecutor::ConfirmBase(
-    const PlannedFile& planned, const FileInfo& file) {
-  if (planned.base_path.empty()) return std::nullopt;
-  FileCopier::Base base = {*destination_tree_.FindFile(planned.base_path), planned.prefix.length};
-  if (planned.prefix.is_certain || base.length == 0) return base;
-  const FileRange range = {0, base.length};
-  ASSIGN_OR_RETURN(const uint32_t source_crc32c, source_.ComputeCrc32c(file, range));
-  ASSIGN_OR_RETURN(const FileChecksum checksum,
-                   client_.ComputeChecksum(FileReference::FromId(base.file.file_id), range).Get());
-  if (checksum.crc32c != source_crc32c) return std::nullopt;
-  return base;
+absl::StatusOr<FileInfo> MirrorExecutor::ChangeBase(const PlannedFile& planned,
+                                                    const FileInfo& file,
+                                                    const ContentPart& staged) {
+  const FileInfo base = *destination_tree_.FindFile(planned.base_path);
+  RETURN_IF_ERROR(CheckVersion(planned.base_path, base));
+  if (planned.only_locks) return base;
+  const FileLocation location = GetLocation(planned.base_path);
+  const FileLocation final_location = GetLocation(planned.path);
+  // A rename comes last, so that a kill leaves a file which the next plan recognizes as its own.
+  ASSIGN_OR_RETURN(FileInfo copy, copier_.UpdateCopy(file, location, final_location, base, staged));
+  if (planned.base_path == planned.path) return copy;
+  const std::optional<FileInfo> replaced = FindOriginalFile(planned.path);
+  if (replaced) RETURN_IF_ERROR(CheckVersion(planned.path, *replaced));
+  RETURN_IF_ERROR(client_
+                      .Rename(MakeRelativePath(location.directory_id, location.name),
+                              MakeRelativePath(final_location.directory_id, final_location.name),
+                              {replaced.has_value(), replaced ? replaced->file_id : 0})
+                      .Get());
+  return copy;
+}
+
+TransferOptions MirrorExecutor::MakeTransferOptions() const {
+  TransferOptions options = {.stop_token = options_.stop_token};
+  if (options_.make_file_options) {
+    options.report_progress = options_.make_file_options().report_progress;
+  }
+  return options;
 }
 
 std::optional<FileInfo> MirrorExecutor::FindOriginalFile(const std::string& path) const {
   std::optional<FileInfo> file = destination_tree_.FindFile(path);
   // A directory was among MirrorPlan::blocking_paths.
   return file && !file->is_directory ? file : std::nullopt;
+}
+
+absl::Status MirrorExecutor::VisitRenames(const std::deque<PlannedRename>& renames,
+                                          RenameFunction visit_rename) {
+  if (renames.empty()) return absl::OkStatus();
+  ParallelJobs jobs(/*thread_count=*/1, options_.report_error);
+  for (const PlannedRename& rename : renames) {
+    RETURN_IF_ERROR(jobs.AddJob(
+        [&] { return RunJob(rename.path, [&] { return (this->*visit_rename)(rename); }); }));
+  }
+  return FinishJobs(jobs);
 }
 
 absl::Status MirrorExecutor::VisitByDepth(const std::deque<std::string>& paths,
@@ -196,19 +304,31 @@ absl::Status MirrorExecutor::VisitByDepth(const std::deque<std::string>& paths,
 absl::Status MirrorExecutor::RunJob(const std::string& path,
                                     const std::function<absl::Status()>& job) {
   if (options_.stop_token.stop_requested()) return MakeStoppedError();
-  absl::Status status = job();
+  if (HasFailed(path)) return absl::OkStatus();
+  absl::Status status = state_store_.CheckRecentlyCurrent();
+  if (status.ok()) status = job();
   if (status.ok()) return status;
+  // The caller learns the cause from the StateStore.
+  if (absl::IsAborted(state_store_.CheckRecentlyCurrent())) return MakeStoppedError();
   status = AddContext(status, AppendPathComponent(destination_.path, path));
-  if (!IsInterference(status)) return status;
   const MutexLock lock(mutex_);
+  failed_paths_.insert(path);
+  if (!IsInterference(status)) return status;
   interference_.Update(WithReason(absl::AbortedError(status.message()), ErrorReason::kFileChanged));
   return absl::OkStatus();
 }
 
-absl::Status MirrorExecutor::FinishJobs(ParallelJobs& jobs) {
-  RETURN_IF_ERROR(jobs.Finish());
+bool MirrorExecutor::HasFailed(std::string path) {
   const MutexLock lock(mutex_);
-  return interference_;
+  for (; !failed_paths_.empty() && !path.empty(); path = GetParentPath(path)) {
+    if (failed_paths_.contains(path)) return true;
+  }
+  return false;
+}
+
+absl::Status MirrorExecutor::FinishJobs(ParallelJobs& jobs) {
+  failure_.Update(jobs.Finish());
+  return jobs.GetStoppingError();
 }
 
 }  // namespace rackfs::mirror

@@ -131,27 +131,47 @@ class Planner {
       if (successor != nullptr && !successor->is_directory && directory != nullptr &&
           directory->is_listed &&
           2 * ++file_counts[old_path] > directory->DecodeFile()->file_count) {
-        if (CanRenameDirectory(old_path, path)) RenameDirectory(old_path, path);
+        if (CanRenameDirectory(old_path, path)) {
+          RenameDirectory(old_path, path);
+        } else {
+          plan_.directory_successors.push_back({old_path, path});
+        }
         return;
       }
     }
   }
 
-  // Excluded entries must stay where they are. A file without a FileOrigin must get one before it
-  // moves, or FileMatcher::IsReplaceable() would take the move for someone else's.
+  // Excluded and locked entries must stay where they are, and no path may get content that the
+  // source does not have there. A file without a FileOrigin must get one before it moves, or
+  // FileOwnership would take the move for someone else's.
   bool CanRenameDirectory(const std::string& old_path, const std::string& path) const {
+    if (IsImmutable(old_path)) return false;
     for (auto child = destination_.GetEntries().upper_bound(old_path);
          child != destination_.GetEntries().end() && IsBelow(child->first, old_path); ++child) {
       const auto& [child_path, entry] = *child;
       if (entry.file.empty()) continue;
-      if (IsExcluded(child_path, entry, source_) ||
-          IsExcluded(path + child_path.substr(old_path.size()), entry, source_) ||
-          (!entry.is_directory &&
-           !matcher_.IsOwnCopy(*entry.DecodeFile(), FindLocation(destination_, child_path)))) {
+      const std::string new_path = path + child_path.substr(old_path.size());
+      const std::optional<FileInfo> source_file = source_.FindFile(new_path);
+      if (!source_file || source_file->is_directory != entry.is_directory ||
+          IsExcluded(child_path, entry, source_) || IsExcluded(new_path, entry, source_) ||
+          entry.IsImmutableAt(matcher_.destination_time_unix_ns)) {
+        return false;
+      }
+      if (!entry.is_directory && (!matcher_.HasEqualContent(*source_file, *entry.DecodeFile()) ||
+                                  !ownership_.IsOwnCopy(source_, destination_, child_path))) {
         return false;
       }
     }
     return true;
+  }
+
+  // True if the destination refuses to change the entry at `path`.
+  bool IsImmutable(std::string path) const {
+    for (; !path.empty(); path = GetParentPath(path)) {
+      const Entry* entry = destination_.FindEntry(path);
+      if (entry != nullptr && entry->IsImmutableAt(matcher_.destination_time_unix_ns)) return true;
+    }
+    return false;
   }
 
   void RenameDirectory(const std::string& old_path, const std::string& path) {
@@ -161,7 +181,9 @@ class Planner {
     for (auto child = destination_.GetEntries().upper_bound(path);
          child != destination_.GetEntries().end() && IsBelow(child->first, path); ++child) {
       if (!IsFile(&child->second)) continue;
-      const auto indexed = paths_by_id_.find(child->second.DecodeFile()->file_id);
+      const uint64_t file_id = child->second.DecodeFile()->file_id;
+      moved_ids_.insert(file_id);
+      const auto indexed = paths_by_id_.find(file_id);
       if (indexed != paths_by_id_.end()) indexed->second = child->first;
     }
   }
@@ -199,7 +221,9 @@ class Planner {
         if (planned.copied_bytes == 0 && IsCurrent(source_file, *base)) return;
         planned.changes_base = true;
         planned.action = planned.copied_bytes > 0 ? MirrorAction::kAppend : MirrorAction::kUpdate;
-      } else if (ClaimForRename(planned.base_path)) {
+      } else if (planned.copied_bytes == 0 && planned.prefix.is_certain &&
+                 ClaimForRename(planned.base_path)) {
+        // With other content, the file would be wrong at one of its two paths for a while.
         planned.changes_base = true;
         planned.action = MirrorAction::kRename;
         CheckReplaceable(planned.base_path, *base);
@@ -209,6 +233,10 @@ class Planner {
     const bool only_locks =
         planned.action == MirrorAction::kUpdate && HasEqualProperties(source_file, *base);
     if (original && !only_locks) CheckReplaceable(path, *original);
+    // A lock advances the change time, so a file that is replaceable by that gets an origin first.
+    planned.only_locks = only_locks && (IsImmutable(path) || moved_ids_.contains(base->file_id) ||
+                                        ownership_.IsOwnCopy(source_, destination_, path) ||
+                                        !ownership_.IsReplaceable(source_, destination_, path));
     if (original && planned.base_path != path) ++plan_.trashed_file_count;
     // An uncertain prefix can lead to a replacement.
     if (!only_locks &&
@@ -221,7 +249,7 @@ class Planner {
   // A file can be renamed once, if it would otherwise be deleted after the copies.
   bool ClaimForRename(const std::string& path) {
     return deletes_extraneous_ && IsAbsent(source_.FindEntry(path)) && !IsBlocking(path) &&
-           renamed_paths_.insert(path).second;
+           !IsImmutable(path) && renamed_paths_.insert(path).second;
   }
 
   bool IsBlocking(std::string path) const {
@@ -236,19 +264,40 @@ class Planner {
     return IsFile(source_entry);
   }
 
+  // Nobody can delete a locked entry. That is an error only if the mirror has created it.
+  bool MustKeepEntry(const std::string& path, const Entry& entry) const {
+    return deletes_extraneous_ && IsAbsent(source_.FindEntry(path)) &&
+           entry.IsImmutableAt(matcher_.destination_time_unix_ns) &&
+           (entry.is_directory || !ownership_.IsOwnCopy(source_, destination_, path));
+  }
+
   void PlanDeletions() {
-    std::set<std::string> kept_directories;
+    std::set<std::string> kept_paths;
+    const std::string* kept_path = nullptr;
     for (const auto& [path, entry] : destination_.GetEntries()) {
-      if (entry.file.empty() || !IsExcluded(path, entry, source_)) continue;
+      if (entry.file.empty()) continue;
+      if (kept_path != nullptr && IsBelow(path, *kept_path)) {
+        kept_paths.insert(path);
+        continue;
+      }
+      if (!IsExcluded(path, entry, source_)) {
+        if (!MustKeepEntry(path, entry)) continue;
+        kept_path = &path;
+        kept_paths.insert(path);
+        plan_.kept_paths.push_back(path);
+      }
       for (std::string parent = path; !parent.empty();) {
-        kept_directories.insert(parent = GetParentPath(parent));
+        kept_paths.insert(parent = GetParentPath(parent));
       }
     }
     VisitPresentEntries(destination_, [&](const std::string& path, const Entry& entry) {
       const Entry* source_entry = source_.FindEntry(path);
       const bool is_blocking = IsBlocking(path);
-      if (!is_blocking && !(deletes_extraneous_ && IsAbsent(source_entry))) return;
-      if (kept_directories.contains(path)) {
+      if (!is_blocking && !(deletes_extraneous_ && IsAbsent(source_entry))) {
+        if (IsAbsent(source_entry) && !entry.is_directory) ++plan_.extraneous_file_count;
+        return;
+      }
+      if (kept_paths.contains(path)) {
         if (IsFile(source_entry)) plan_.unremovable_paths.push_back(path);
         return;
       }
@@ -278,13 +327,16 @@ class Planner {
     plan_.changes_copy_of_earlier_epoch |= origin &&
                                            origin->history_id == matcher_.source_history_id &&
                                            origin->version < matcher_.source_epoch_start_version;
-    if (!matcher_.IsReplaceable(file, FindLocation(destination_, path)))
+    if (!moved_ids_.contains(file.file_id) &&
+        !ownership_.IsReplaceable(source_, destination_, path)) {
       plan_.conflicting_paths.push_back(path);
+    }
   }
 
   const PartialTree& source_;
   PartialTree& destination_;
   const FileMatcher& matcher_;
+  const FileOwnership& ownership_ = matcher_.ownership;
   const ExclusionFilter& filter_;
   const bool deletes_extraneous_;
   MirrorPlan plan_;
@@ -293,6 +345,8 @@ class Planner {
   // The displaced files of the destination.
   absl::flat_hash_map<ContentKey, uint64_t> ids_by_key_;
   absl::flat_hash_map<uint64_t, std::string> paths_by_id_;
+  // The files of renamed directories, all of which are own copies.
+  absl::flat_hash_set<uint64_t> moved_ids_;
   absl::flat_hash_set<std::string> renamed_paths_;
   absl::flat_hash_set<std::string> changed_directories_;
 };
@@ -332,26 +386,6 @@ bool FileMatcher::HasEqualContent(const FileInfo& source, const FileInfo& destin
   return prefix && prefix->length == source.size && prefix->length == destination.size;
 }
 
-bool FileMatcher::IsOwnCopy(const FileInfo& destination, const FileLocation& location) const {
-  const std::optional<FileOrigin> origin = FileOrigin::FindInFile(destination);
-  return origin && origin->history_id == source_history_id && origin->IsUnchanged(destination) &&
-         origin->HasLocation(location);
-}
-
-bool FileMatcher::IsReplaceable(const FileInfo& destination, const FileLocation& location) const {
-  if (IsOwnCopy(destination, location)) return true;
-  // A file can also enter the tree with a directory.
-  const uint64_t change_time_unix_ns =
-      std::max(destination.change_time_unix_ns, destination.ancestor_move_time_unix_ns);
-  return reverse_state && destination.version <= reverse_state->source_version &&
-         change_time_unix_ns <= reverse_state->source_max_change_time_unix_ns;
-}
-
-FileLocation FindLocation(const PartialTree& tree, const std::string& path) {
-  const std::optional<FileInfo> parent = tree.FindFile(GetParentPath(path));
-  return {parent && parent->is_directory ? parent->file_id : 0, path.substr(path.rfind('/') + 1)};
-}
-
 bool MirrorPlan::IsEmpty() const {
   return directory_renames.empty() && blocking_paths.empty() && files.empty() &&
          deleted_paths.empty() && updated_directories.empty();
@@ -362,17 +396,17 @@ void MirrorPlan::VisitChanges(const PartialTree& destination,
   const auto format_directory = [](const std::string& path) {
     return path.empty() ? "./" : path + "/";
   };
-  const auto visit_deletions = [&](const std::deque<std::string>& paths) {
+  const auto visit_entries = [&](MirrorAction action, const std::deque<std::string>& paths) {
     for (const std::string& path : paths) {
-      visit_change({MirrorAction::kDelete,
-                    destination.FindEntry(path)->is_directory ? format_directory(path) : path});
+      visit_change(
+          {action, destination.FindEntry(path)->is_directory ? format_directory(path) : path});
     }
   };
   for (const std::string& path : conflicting_paths) visit_change({MirrorAction::kConflict, path});
   for (const auto& [old_path, path] : directory_renames) {
     visit_change({MirrorAction::kRename, format_directory(path), format_directory(old_path)});
   }
-  visit_deletions(blocking_paths);
+  visit_entries(MirrorAction::kDelete, blocking_paths);
   for (const std::string& path : created_directories) {
     visit_change({MirrorAction::kCreate, format_directory(path)});
   }
@@ -380,7 +414,8 @@ void MirrorPlan::VisitChanges(const PartialTree& destination,
     visit_change(
         {file.action, file.path, file.action == MirrorAction::kRename ? file.base_path : ""});
   }
-  visit_deletions(deleted_paths);
+  visit_entries(MirrorAction::kDelete, deleted_paths);
+  visit_entries(MirrorAction::kKeep, kept_paths);
   for (const std::string& path : directories_with_other_properties) {
     visit_change({MirrorAction::kUpdate, format_directory(path)});
   }

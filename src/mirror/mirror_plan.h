@@ -6,11 +6,15 @@
 #include <string>
 
 #include "client/tree/exclusion_filter.h"
+#include "mirror/file_ownership.h"
 #include "mirror/mirror_attributes.h"
 #include "mirror/partial_tree.h"
 #include "rackfs/tree_mirror.h"
 
 namespace rackfs::mirror {
+
+// A pass is repeated if a concurrent change has invalidated a part of its plan.
+inline constexpr int kMaxPassCount = 8;
 
 // Decides which content the files of two clusters share, and which files are the mirror's own.
 struct FileMatcher {
@@ -24,20 +28,14 @@ struct FileMatcher {
   std::optional<SharedPrefix> FindSharedPrefix(const FileInfo& source,
                                                const FileInfo& destination) const;
   bool HasEqualContent(const FileInfo& source, const FileInfo& destination) const;
-  // True if a mirror from the cluster of the source has written `destination` last.
-  bool IsOwnCopy(const FileInfo& destination, const FileLocation& location) const;
-  // True if the source has or has had everything that `destination` holds.
-  bool IsReplaceable(const FileInfo& destination, const FileLocation& location) const;
 
   uint64_t source_history_id = 0;
   uint64_t source_epoch_start_version = 0;
   uint64_t destination_history_id = 0;
-  // The state of the mirror in the opposite direction, if there was one.
-  std::optional<MirrorState> reverse_state;
+  // Locks that end before this time have expired.
+  int64_t destination_time_unix_ns = 0;
+  FileOwnership ownership;
 };
-
-// The directory id is zero if `tree` has no parent of `path`.
-FileLocation FindLocation(const PartialTree& tree, const std::string& path);
 
 struct PlannedRename {
   std::string old_path;
@@ -52,6 +50,8 @@ struct PlannedFile {
   FileMatcher::SharedPrefix prefix;
   // The file at `base_path` is changed in place, and then renamed if the paths differ.
   bool changes_base = false;
+  // Only the retention lock is changed.
+  bool only_locks = false;
   uint64_t copied_bytes = 0;
 };
 
@@ -64,6 +64,8 @@ struct MirrorPlan {
                     const std::function<void(const MirrorChange&)>& visit_change) const;
 
   std::deque<PlannedRename> directory_renames;
+  // Renamed directories whose files move one by one. The new one takes over the storage rule.
+  std::deque<PlannedRename> directory_successors;
   // The entries at and below a path where the source has another type.
   std::deque<std::string> blocking_paths;
   std::deque<std::string> created_directories;
@@ -76,16 +78,20 @@ struct MirrorPlan {
 
   // Files that the plan changes or deletes, although someone else has written them.
   std::deque<std::string> conflicting_paths;
-  // Directories with excluded entries, at whose path the source has a file.
+  // Locked files and read-only snapshots of someone else, which the source lacks.
+  std::deque<std::string> kept_paths;
+  // Directories with excluded or kept entries, at whose path the source has a file.
   std::deque<std::string> unremovable_paths;
   // The files that are replaced or deleted.
   uint64_t trashed_file_count = 0;
+  // The further files that the plan would delete if it deleted the extraneous ones.
+  uint64_t extraneous_file_count = 0;
   // A changed or deleted file is the copy of one that precedes the last restore of the source.
   bool changes_copy_of_earlier_epoch = false;
 };
 
-// Each tree must know the paths of the other. Applies MirrorPlan::directory_renames to
-// `destination`.
+// Each tree must know the paths of the other, and `destination` also their ancestors. Applies
+// MirrorPlan::directory_renames to `destination`.
 MirrorPlan PlanMirror(const PartialTree& source, PartialTree& destination,
                       const FileMatcher& matcher, const ExclusionFilter& filter,
                       bool deletes_extraneous);

@@ -9,6 +9,15 @@
 #include "common/check.h"
 
 namespace rackfs::mirror {
+namespace {
+
+proto::FileInfo ParseFile(const std::string& file) {
+  proto::FileInfo encoded;
+  RACKFS_CHECK(encoded.ParseFromString(file));
+  return encoded;
+}
+
+}  // namespace
 
 std::string GetParentPath(std::string_view path) {
   const size_t separator_index = path.rfind('/');
@@ -29,9 +38,15 @@ bool DepthFirstOrder::operator()(std::string_view left, std::string_view right) 
 
 std::optional<FileInfo> PartialTree::Entry::DecodeFile() const {
   if (file.empty()) return std::nullopt;
-  proto::FileInfo encoded;
-  RACKFS_CHECK(encoded.ParseFromString(file));
+  proto::FileInfo encoded = ParseFile(file);
+  if (encoded.is_read_only_snapshot()) encoded.clear_retain_until_unix_ms();
   return DecodeFileInfo(encoded);
+}
+
+uint64_t PartialTree::Entry::DecodeLinkSequence() const { return ParseFile(file).link_sequence(); }
+
+bool PartialTree::Entry::IsImmutableAt(int64_t time_unix_ns) const {
+  return ParseFile(file).retain_until_unix_ms() > time_unix_ns / 1'000'000;
 }
 
 const PartialTree::Entry* PartialTree::FindEntry(std::string_view path) const {

@@ -27,7 +27,13 @@ struct DepthFirstOrder {
 class PartialTree {
  public:
   struct Entry {
+    // The end of a read-only snapshot is no retention lock, so the result lacks it.
     std::optional<FileInfo> DecodeFile() const;
+    // proto::FileInfo::link_sequence, or zero for an absent path.
+    uint64_t DecodeLinkSequence() const;
+    // True if a retention lock of the entry lasts beyond that time, or it is the top of a read-only
+    // snapshot that does.
+    bool IsImmutableAt(int64_t time_unix_ns) const;
     // True if a path below this one that the tree lacks is absent.
     bool IsComplete() const { return !is_directory || is_listed; }
 

@@ -38,6 +38,23 @@ bool IsAbsence(const absl::Status& status) {
 
 }  // namespace
 
+absl::StatusOr<uint64_t> TreeRoot::GetCurrentVersion() const {
+  ASSIGN_OR_RETURN(const proto::TreeChanges page, QueryChanges(*this, UINT64_MAX));
+  return page.version();
+}
+
+absl::Status TreeRoot::CheckPathIsUnchanged() const {
+  const absl::StatusOr<FileInfo> current = client.GetFileInfo(path).Get();
+  if (!current.ok() && !IsAbsence(current.status())) return current.status();
+  if (current.ok() && current->file_id == directory.file_id &&
+      current->ancestor_move_time_unix_ns == directory.ancestor_move_time_unix_ns) {
+    return absl::OkStatus();
+  }
+  return WithReason(
+      absl::AbortedError(absl::StrFormat("%s was replaced during the synchronization", path)),
+      ErrorReason::kFileChanged);
+}
+
 absl::Status TreeRoot::SetHold(uint64_t held_version) const {
   proto::MutationRequest request;
   request.mutable_hold_tree()->set_directory_id(directory.file_id);
@@ -62,8 +79,21 @@ TrackedTree::TrackedTree(const TreeRoot& root, uint64_t after_version,
     : root_(root), filter_(filter), stop_token_(std::move(stop_token)), version_(after_version) {}
 
 absl::Status TrackedTree::ReadChanges() {
-  for (bool has_more = true; has_more;) {
-    ASSIGN_OR_RETURN(has_more, ReadChangePage());
+  const auto deadline = std::chrono::steady_clock::now() +
+                        ClientLoop::FromClient(root_.client).GetCore().GetTimeout();
+  // Each round reads the changes that were made during the previous one, so rounds must shrink.
+  size_t max_page_count = SIZE_MAX;
+  ASSIGN_OR_RETURN(bool has_more, ReadChangePage());
+  while (has_more) {
+    ASSIGN_OR_RETURN(const uint64_t end_version, root_.GetCurrentVersion());
+    size_t page_count = 0;
+    do {
+      if (++page_count > max_page_count && std::chrono::steady_clock::now() > deadline) {
+        return MakeBusyError();
+      }
+      ASSIGN_OR_RETURN(has_more, ReadChangePage());
+    } while (has_more && version_ < end_version);
+    max_page_count = page_count - 1;
   }
   return ListDirectories();
 }
@@ -79,6 +109,10 @@ absl::Status TrackedTree::ReachInstant() {
     if (!has_more && unlisted_paths_.empty()) return absl::OkStatus();
     RETURN_IF_ERROR(has_more ? ReadChanges() : ListDirectories());
   }
+  return MakeBusyError();
+}
+
+absl::Status TrackedTree::MakeBusyError() const {
   return absl::UnavailableError(absl::StrFormat(
       "%s changes faster than it can be listed; mirror a snapshot of it", root_.path));
 }
@@ -109,6 +143,30 @@ absl::Status TrackedTree::ReadPathsOf(const PartialTree& other) {
   const MissingPaths paths = FindMissingPaths(other);
   RETURN_IF_ERROR(LookUpPaths(paths));
   return ListDirectories();
+}
+
+absl::StatusOr<std::map<std::string, FileInfo>> TrackedTree::ReadAncestors() {
+  MissingPaths paths;
+  if (tree_.FindEntry("") == nullptr) paths.emplace("", false);
+  for (const auto& [path, entry] : tree_.GetEntries()) {
+    if (entry.file.empty()) continue;
+    std::string parent = GetParentPath(path);
+    while (tree_.FindEntry(parent) == nullptr && paths.emplace(parent, false).second) {
+      parent = GetParentPath(parent);
+    }
+  }
+  RETURN_IF_ERROR(LookUpPaths(paths));
+  std::map<std::string, FileInfo> ancestors;
+  for (const auto& [path, needs_subtree] : paths) {
+    std::optional<FileInfo> directory = tree_.FindFile(path);
+    if (!directory || !directory->is_directory) {
+      return WithReason(absl::AbortedError(absl::StrFormat("%s was moved during its comparison",
+                                                           AppendPathComponent(root_.path, path))),
+                        ErrorReason::kFileChanged);
+    }
+    ancestors.emplace(path, *std::move(directory));
+  }
+  return ancestors;
 }
 
 TrackedTree::MissingPaths TrackedTree::FindMissingPaths(const PartialTree& other) const {

@@ -21,6 +21,11 @@ struct TreeRoot {
   std::string GetRequestPath(const std::string& path) const {
     return MakeRelativePath(directory.file_id, path);
   }
+  FileReference GetReference() const { return FileReference::FromId(directory.file_id); }
+  // No file of the cluster has a higher version.
+  absl::StatusOr<uint64_t> GetCurrentVersion() const;
+  // Returns ErrorReason::kFileChanged unless `path` has named `directory` since its lookup.
+  absl::Status CheckPathIsUnchanged() const;
   // Sends proto::HoldTree.
   absl::Status SetHold(uint64_t held_version) const;
 
@@ -46,26 +51,29 @@ class TrackedTree {
   TrackedTree(const TreeRoot& root, uint64_t after_version, const ExclusionFilter& filter,
               std::stop_token stop_token);
 
-  // Adds the paths that have changed since the previous call.
+  // Adds the paths that have changed since the previous call. Returns Unavailable if, after the
+  // timeout of the client, they still arrive faster than they are read.
   absl::Status ReadChanges();
   // Adds the paths that `other` knows, each as of some time during the call.
   absl::Status ReadPathsOf(const PartialTree& other);
   // Like ReadChanges(), and leaves all known paths as they were at GetVersion().
   absl::Status ReachInstant();
-  // True if ReadPathsOf() would add nothing.
-  bool HasPathsOf(const PartialTree& other) const { return FindMissingPaths(other).empty(); }
+  // Adds the unknown directories above the known paths, and the root. Returns them by path.
+  absl::StatusOr<std::map<std::string, FileInfo>> ReadAncestors();
+
+  // The value tells whether everything below the path is needed too.
+  using MissingPaths = std::map<std::string, bool>;
+  // Returns what ReadPathsOf() would add.
+  MissingPaths FindMissingPaths(const PartialTree& other) const;
 
   PartialTree& GetTree() { return tree_; }
   uint64_t GetVersion() const { return version_; }
   int64_t GetMaxChangeTimeUnixNs() const { return max_change_time_unix_ns_; }
 
  private:
-  // The value tells whether everything below the path is needed too.
-  using MissingPaths = std::map<std::string, bool>;
-
   // Returns whether more pages follow.
   absl::StatusOr<bool> ReadChangePage();
-  MissingPaths FindMissingPaths(const PartialTree& other) const;
+  absl::Status MakeBusyError() const;
   absl::Status LookUpPaths(const MissingPaths& paths);
   absl::Status ListDirectories();
   // Schedules the listing of a replaced directory unless `is_listed`.

@@ -6,18 +6,17 @@
 #include <absl/time/clock.h>
 
 #include "client/administration.h"
+#include "client/tree/mass_deletion.h"
 #include "client/tree/tree_path.h"
 #include "common/crc32c.h"
 #include "common/path.h"
 #include "common/status.h"
-#include "mirror/mirror_executor.h"
+#include "mirror/publication_journal.h"
+#include "protocol/mirror_attribute_keys.h"
 
 namespace rackfs {
 namespace mirror {
 namespace {
-
-// A pass is repeated if a concurrent change has invalidated a part of its plan.
-constexpr int kMaxPassCount = 8;
 
 absl::Status CheckMirrorRoot(const std::string& path, const FileInfo& directory) {
   if (!directory.is_directory) {
@@ -55,52 +54,160 @@ class MirrorPass {
         filter_(filter),
         result_(result) {}
 
-  absl::Status RunPass() {
+  absl::Status RunPass(bool is_last_pass) {
     RETURN_IF_ERROR(OpenRoots());
-    ASSIGN_OR_RETURN(MirrorState state, LoadState());
+    StateStore state_store(destination_);
+    const absl::Status status = MirrorTrees(state_store, is_last_pass);
+    if (status.ok() || options_.is_dry_run || IsRetryable(status) ||
+        options_.stop_token.stop_requested()) {
+      return status;
+    }
+    // The changes of another run can look like conflicts and failures.
+    const absl::Status state_status = state_store.CheckCurrent();
+    return absl::IsAborted(state_status) ? state_status : status;
+  }
+
+ private:
+  absl::Status MirrorTrees(StateStore& state_store, bool is_last_pass) {
+    const std::optional<MirrorState> stored = state_store.GetState();
+    RETURN_IF_ERROR(LoadState(stored));
     const uint64_t rollback_count = GetRollbackCount(destination_.client);
-    TrackedTree source(source_, state.source_version, filter_, options_.stop_token);
-    TrackedTree destination(destination_, state.destination_version, filter_, options_.stop_token);
+    TrackedTree source(source_, state_.source_version, filter_, options_.stop_token);
+    TrackedTree destination(destination_, state_.destination_version, filter_, options_.stop_token);
     HeldTree held_source(source_);
     RETURN_IF_ERROR(ReadTrees(source, held_source, destination));
-    const FileMatcher matcher = MakeMatcher(state);
-    const auto build_plan = [&] {
-      return PlanMirror(source.GetTree(), destination.GetTree(), matcher, filter_,
-                        options_.delete_extraneous);
-    };
-    const MirrorPlan plan = build_plan();
+    const MirrorPlan plan = BuildPlan(source, destination);
     if (options_.is_dry_run) ReportPlan(plan, destination.GetTree());
     RETURN_IF_ERROR(CheckPlan(plan));
     if (options_.is_dry_run) return absl::OkStatus();
 
-    result_.has_started = true;
+    // Without deletions, a mistyped source succeeds and leaves the files of the right one.
+    state_.is_source_confirmed =
+        has_known_source_ || options_.delete_extraneous ||
+        (state_.source_version == 0 &&
+         CheckDisplacement(plan.trashed_file_count + plan.extraneous_file_count).ok());
     // A restore of the source must be noticed even if this pass does not finish.
-    if (!has_current_epoch_) RETURN_IF_ERROR(StoreState(state));
+    const MirrorState start_state = has_current_epoch_ ? *stored : state_;
+    state_.source_version = source.GetVersion();
+    state_.source_max_change_time_unix_ns = source.GetMaxChangeTimeUnixNs();
+    state_.destination_version = destination.GetVersion();
+    result_.has_started = true;
+    if (!plan.IsEmpty()) RETURN_IF_ERROR(state_store.StartRun(start_state));
     ReportPlan(plan, destination.GetTree());
-    FileCopier copier(held_source, source_.history_id, destination_);
-    const absl::Status status = MirrorExecutor(held_source, source.GetTree(), destination_,
-                                               destination.GetTree(), copier, options_)
-                                    .ExecutePlan(plan);
-    result_.copied_bytes += copier.GetCopiedBytes();
-    RETURN_IF_ERROR(status);
-
-    state.source_version = source.GetVersion();
-    state.source_max_change_time_unix_ns = source.GetMaxChangeTimeUnixNs();
-    state.destination_version = destination.GetVersion();
     if (!plan.IsEmpty()) {
-      // The changes of this pass are verified now, so that the next one need not compare them.
-      RETURN_IF_ERROR(destination.ReadChanges());
-      if (!build_plan().IsEmpty()) return MakeInterferenceError();
-      if (source.HasPathsOf(destination.GetTree())) {
-        state.destination_version = destination.GetVersion();
-      }
+      FileCopier copier(&held_source, state_, destination_);
+      const absl::Status status =
+          ApplyPlan(plan, source, destination, copier, state_store, is_last_pass);
+      result_.copied_bytes += copier.GetCopiedBytes();
+      RETURN_IF_ERROR(status);
     }
+
+    const uint64_t previous_settled_version = state_.settled_version;
+    RETURN_IF_ERROR(VerifyDestination(source, destination, /*has_changes=*/!plan.IsEmpty()));
+    RETURN_IF_ERROR(destination_.CheckPathIsUnchanged());
     if (GetRollbackCount(destination_.client) != rollback_count) return MakeInterferenceError();
-    RETURN_IF_ERROR(StoreState(state));
-    return copier.DiscardPartialCopies();
+    RETURN_IF_ERROR(state_store.FinishRun(state_));
+    if (state_.settled_version != previous_settled_version) RemoveRenameRecords(plan);
+    return StagingArea(destination_).DiscardFiles();
   }
 
- private:
+  // The destination keeps its instant until all content has arrived, unless it has never had one.
+  absl::Status ApplyPlan(const MirrorPlan& plan, TrackedTree& source, TrackedTree& destination,
+                         FileCopier& copier, StateStore& state_store, bool is_last_pass) {
+    const StagingArea staging_area(destination_);
+    const MirrorState start_state = *state_store.GetState();
+    const bool is_incomplete = start_state.publishing_version != 0;
+    std::optional<FileInfo> earlier_journal;
+    if (is_incomplete) {
+      ASSIGN_OR_RETURN(earlier_journal, staging_area.FindFile(PublicationJournal::GetStagingName(
+                                            start_state.publishing_version)));
+    }
+    // An interrupted publication can be finished until this one begins.
+    if (!earlier_journal) RETURN_IF_ERROR(DiscardUnusedContent(plan, source.GetTree(), copier));
+
+    MirrorExecutor executor(source.GetTree(), destination_, destination.GetTree(), copier,
+                            state_store, options_);
+    const bool is_first_copy = start_state.source_version == 0 && !earlier_journal &&
+                               (is_incomplete || destination_.directory.file_count == 0);
+    if (!is_first_copy) {
+      RETURN_IF_ERROR(executor.StageFiles(plan, /*earlier_contents=*/nullptr));
+      const absl::Status entry_error = executor.GetEntryError();
+      if (GetReason(entry_error) == ErrorReason::kFileChanged && !is_last_pass) return entry_error;
+      if (entry_error.ok()) RETURN_IF_ERROR(StoreJournal(plan, source, destination, executor));
+      RETURN_IF_ERROR(destination_.CheckPathIsUnchanged());
+    }
+    RETURN_IF_ERROR(state_store.SetPublishingVersion(state_.source_version));
+    return executor.ExecutePlan(plan);
+  }
+
+  absl::Status StoreJournal(const MirrorPlan& plan, TrackedTree& source, TrackedTree& destination,
+                            MirrorExecutor& executor) const {
+    const PublicationJournal journal = {
+        state_, destination.GetMaxChangeTimeUnixNs(), options_.excluded_patterns,
+        PublicationJournal::SelectChangedEntries(source.GetTree(), plan),
+        executor.GetPreparedContents()};
+    const absl::Status status = journal.StoreJournal(destination_);
+    if (!absl::IsResourceExhausted(status) && GetReason(status) != ErrorReason::kTooFewRacks) {
+      return status;
+    }
+    // Otherwise a full destination could not receive the deletions that make room.
+    const std::string name = PublicationJournal::GetStagingName(state_.source_version);
+    return StagingArea(destination_).DiscardFiles([&](const std::string& other_name) {
+      return other_name != name;
+    });
+  }
+
+  // Obsolete partial copies could fill the quota, so that no run succeeds.
+  absl::Status DiscardUnusedContent(const MirrorPlan& plan, const PartialTree& source,
+                                    const FileCopier& copier) const {
+    std::optional<absl::flat_hash_set<std::string>> used_names;
+    return StagingArea(destination_).DiscardFiles([&](const std::string& name) {
+      if (!used_names) {
+        used_names.emplace();
+        for (const PlannedFile& planned : plan.files) {
+          const FileInfo file = *source.FindFile(planned.path);
+          used_names->insert(copier.GetStagingName(file, planned.prefix.length));
+          if (!planned.prefix.is_certain) used_names->insert(copier.GetStagingName(file, 0));
+        }
+      }
+      return used_names->contains(name);
+    });
+  }
+
+  // Fails if the destination differs from the source. Advances the versions of the state beyond the
+  // changes of this pass if possible, so that the next one need not compare them.
+  absl::Status VerifyDestination(TrackedTree& source, TrackedTree& destination, bool has_changes) {
+    RETURN_IF_ERROR(destination.ReadChanges());
+    has_changes |= destination.GetVersion() != state_.destination_version;
+    const TrackedTree::MissingPaths paths = source.FindMissingPaths(destination.GetTree());
+    // A change also lists the parent of its path.
+    const bool has_other_changes = std::ranges::any_of(paths, [&](const auto& missing_path) {
+      const auto& [path, needs_subtree] = missing_path;
+      const auto ancestor = ancestors_.find(path);
+      return needs_subtree || ancestor == ancestors_.end() ||
+             !HasEqualProperties(ancestor->second, *destination.GetTree().FindFile(path));
+    });
+    // They may be excluded, or extraneous entries that stay.
+    if (has_other_changes) RETURN_IF_ERROR(source.ReadPathsOf(destination.GetTree()));
+    if (has_changes && !BuildPlan(source, destination).IsEmpty()) return MakeInterferenceError();
+    if (has_other_changes) return absl::OkStatus();
+    if (options_.delete_extraneous) state_.settled_version = destination.GetVersion();
+    // An ancestor may have been changed before its lookup, which no later pass would notice.
+    if (paths.empty()) state_.destination_version = destination.GetVersion();
+    return absl::OkStatus();
+  }
+
+  // The S3 gateway keeps an empty directory that has attributes. Otherwise a record is harmless.
+  void RemoveRenameRecords(const MirrorPlan& plan) const {
+    for (const PlannedRename& rename : plan.directory_renames) {
+      destination_.client
+          .UpdateFile(destination_.GetRequestPath(rename.path),
+                      {.removed_attribute_keys = {kMirrorOriginAttribute}})
+          .Get()
+          .IgnoreError();
+    }
+  }
+
   absl::Status OpenRoots() {
     // The threads bound the pending operations, and a refusal would end the run halfway.
     RETURN_IF_ERROR(DisableEarlyRefusals(source_.client));
@@ -120,6 +227,7 @@ class MirrorPass {
     if (absl::IsNotFound(directory.status())) {
       RETURN_IF_ERROR(CheckDestinationParent());
       if (options_.is_dry_run) return absl::OkStatus();
+      RETURN_IF_ERROR(CreateMissingTeam());
       const CreateDirectoryOptions options = {
           .create_parents = true, .attributes = SelectMirroredAttributes(source_.directory)};
       directory = client.CreateDirectory(destination_.path, options).Get();
@@ -129,6 +237,24 @@ class MirrorPass {
     RETURN_IF_ERROR(TrackedTree::StartTracking(destination_));
     RETURN_IF_ERROR(CheckNotAncestor(source_, destination_));
     return CheckNotAncestor(destination_, source_);
+  }
+
+  // The directory of a team cannot be given to it later, and a failover needs its keys.
+  absl::Status CreateMissingTeam() const {
+    const absl::StatusOr<PathComponents> source_path = SplitPath(source_.path);
+    const absl::StatusOr<PathComponents> path = SplitPath(destination_.path);
+    if (!source_path.ok() || !path.ok() || source_path->empty() || path->empty() ||
+        source_path->front() != path->front()) {
+      return absl::OkStatus();
+    }
+    const std::string name(path->front());
+    if (!absl::IsNotFound(destination_.client.GetFileInfo("/" + name).Get().status())) {
+      return absl::OkStatus();
+    }
+    const absl::Status team_status = source_.client.ListTeams(name).Get().status();
+    if (!team_status.ok()) return IsRetryable(team_status) ? team_status : absl::OkStatus();
+    ASSIGN_OR_RETURN(const AccessKey key, destination_.client.CreateTeam(name).Get());
+    return destination_.client.RevokeAccessKey(name, key.key_id).Get();
   }
 
   // Checks the deepest existing ancestor of an absent destination.
@@ -145,31 +271,38 @@ class MirrorPass {
     return absl::OkStatus();
   }
 
-  // Returns the state of this pass, with the stored versions if they apply to it.
-  absl::StatusOr<MirrorState> LoadState() {
-    MirrorState state = {.source_history_id = source_.history_id,
-                         .source_epoch_start_version = source_.epoch_start_version,
-                         .source_directory_id = source_.directory.file_id,
-                         .destination_directory_id = destination_.directory.file_id,
-                         .exclusion_crc32c = ComputeExclusionCrc32c(options_.excluded_patterns),
-                         .deletes_extraneous = options_.delete_extraneous};
-    const std::optional<MirrorState> stored = MirrorState::FindInDirectory(destination_.directory);
-    const std::optional<MirrorState> reverse_state = FindReverseState(state);
-    has_known_source_ = reverse_state.has_value();
-    is_recovered_ = reverse_state && reverse_state->destination_version >=
-                                         std::max<uint64_t>(source_.epoch_start_version, 1);
-    if (!stored || stored->source_history_id != source_.history_id) return state;
-    has_known_source_ |= stored->source_directory_id == state.source_directory_id;
+  // Sets the state of this pass, with the stored versions if they apply to it.
+  absl::Status LoadState(const std::optional<MirrorState>& stored) {
+    state_ = {.source_history_id = source_.history_id,
+              .source_epoch_start_version = source_.epoch_start_version,
+              .source_directory_id = source_.directory.file_id,
+              .destination_directory_id = destination_.directory.file_id,
+              .exclusion_crc32c = ComputeExclusionCrc32c(options_.excluded_patterns),
+              .deletes_extraneous = options_.delete_extraneous};
+    const std::optional<MirrorState> reverse_state = FindReverseState();
+    if (reverse_state) {
+      has_known_source_ = reverse_state->is_source_confirmed != 0;
+      is_recovered_ =
+          reverse_state->destination_version >= std::max<uint64_t>(source_.epoch_start_version, 1);
+      reverse_instant_ = MakeReverseInstant(*reverse_state, stored);
+    }
+    if (!stored) return absl::OkStatus();
+    const bool is_same_destination =
+        stored->destination_directory_id == state_.destination_directory_id;
+    state_.publishing_version = stored->publishing_version;
+    if (is_same_destination) state_.settled_version = stored->settled_version;
+    if (stored->source_history_id != source_.history_id) return absl::OkStatus();
+    const bool is_same_source = stored->source_directory_id == state_.source_directory_id;
+    has_known_source_ |= is_same_source && stored->is_source_confirmed != 0;
     has_current_epoch_ = stored->source_epoch_start_version == source_.epoch_start_version;
     RETURN_IF_ERROR(CheckRestoreIsAccepted());
-    if (has_current_epoch_ && stored->source_directory_id == state.source_directory_id &&
-        stored->destination_directory_id == state.destination_directory_id &&
-        stored->exclusion_crc32c == state.exclusion_crc32c &&
-        stored->deletes_extraneous >= state.deletes_extraneous) {
-      state.source_version = stored->source_version;
-      state.destination_version = stored->destination_version;
+    if (has_current_epoch_ && is_same_source && is_same_destination &&
+        stored->exclusion_crc32c == state_.exclusion_crc32c &&
+        stored->deletes_extraneous >= state_.deletes_extraneous) {
+      state_.source_version = stored->source_version;
+      state_.destination_version = stored->destination_version;
     }
-    return state;
+    return absl::OkStatus();
   }
 
   absl::Status CheckRestoreIsAccepted() const {
@@ -183,18 +316,36 @@ class MirrorPass {
         source_.path, destination_.path));
   }
 
-  std::optional<MirrorState> FindReverseState(const MirrorState& state) const {
+  // Returns the state of a mirror in the opposite direction that has excluded nothing else.
+  std::optional<MirrorState> FindReverseState() const {
     const std::optional<MirrorState> reverse = MirrorState::FindInDirectory(source_.directory);
     const bool is_reverse = reverse && reverse->source_history_id == destination_.history_id &&
-                            reverse->source_directory_id == state.destination_directory_id &&
-                            reverse->destination_directory_id == state.source_directory_id &&
-                            reverse->exclusion_crc32c == state.exclusion_crc32c;
+                            reverse->source_directory_id == state_.destination_directory_id &&
+                            reverse->destination_directory_id == state_.source_directory_id &&
+                            (reverse->exclusion_crc32c == state_.exclusion_crc32c ||
+                             reverse->exclusion_crc32c == ComputeExclusionCrc32c({}));
     return is_reverse ? reverse : std::nullopt;
   }
 
-  FileMatcher MakeMatcher(const MirrorState& state) const {
-    return {source_.history_id, source_.epoch_start_version, destination_.history_id,
-            FindReverseState(state)};
+  ReplaceableInstant MakeReverseInstant(const MirrorState& reverse,
+                                        const std::optional<MirrorState>& stored) const {
+    const uint64_t epoch_start_version = reverse.source_epoch_start_version;
+    // Only a destination that descends from that epoch can have one of its versions.
+    const bool has_same_history = epoch_start_version == destination_.epoch_start_version ||
+                                  (stored && stored->destination_version >= epoch_start_version &&
+                                   stored->destination_version <= reverse.source_version);
+    return {has_same_history ? 0 : epoch_start_version, reverse.source_version,
+            static_cast<int64_t>(reverse.source_max_change_time_unix_ns)};
+  }
+
+  MirrorPlan BuildPlan(TrackedTree& source, TrackedTree& destination) const {
+    const FileMatcher matcher = {source_.history_id,
+                                 source_.epoch_start_version,
+                                 destination_.history_id,
+                                 destination.GetMaxChangeTimeUnixNs(),
+                                 {source_.history_id, state_.settled_version, reverse_instant_}};
+    return PlanMirror(source.GetTree(), destination.GetTree(), matcher, filter_,
+                      options_.delete_extraneous);
   }
 
   // Leaves both trees with the paths that have changed in either.
@@ -209,20 +360,25 @@ class MirrorPass {
     RETURN_IF_ERROR(source.ReadPathsOf(destination.GetTree()));
     result_.source_time_unix_ns = absl::GetCurrentTimeNanos();
     RETURN_IF_ERROR(options_.is_dry_run ? source.ReachInstant() : held_source.HoldInstant(source));
+    RETURN_IF_ERROR(source_.CheckPathIsUnchanged());
     result_.compared_entry_count += source.GetTree().GetEntries().size();
-    return has_destination ? destination.ReadPathsOf(source.GetTree()) : absl::OkStatus();
+    if (!has_destination) return absl::OkStatus();
+    RETURN_IF_ERROR(destination.ReadPathsOf(source.GetTree()));
+    ASSIGN_OR_RETURN(ancestors_, destination.ReadAncestors());
+    return absl::OkStatus();
   }
 
   absl::Status CheckPlan(const MirrorPlan& plan) const {
     // A directory above or below an earlier mirror has its files, but not its state.
     if (plan.changes_copy_of_earlier_epoch) RETURN_IF_ERROR(CheckRestoreIsAccepted());
     if (!plan.unremovable_paths.empty()) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "the source has a file where directory %s has excluded entries; nothing was changed",
-          AppendPathComponent(destination_.path, plan.unremovable_paths.front())));
+      return absl::FailedPreconditionError(
+          absl::StrFormat("the source has a file where directory %s has excluded entries or locked "
+                          "ones; nothing was changed",
+                          AppendPathComponent(destination_.path, plan.unremovable_paths.front())));
     }
     if (options_.overwrite || options_.is_dry_run) return absl::OkStatus();
-    if (plan.conflicting_paths.empty()) return CheckSourceIsSuccessor(plan);
+    if (plan.conflicting_paths.empty()) return CheckDisplacement(plan.trashed_file_count);
     return absl::FailedPreconditionError(absl::StrFormat(
         "someone else has written %s, which the synchronization would change or delete: "
         "conflict_count=%d. --dry-run lists the conflicts, and --overwrite moves such files to the "
@@ -232,15 +388,11 @@ class MirrorPass {
   }
 
   // A later snapshot of the previous source keeps most files, and a mistyped path does not.
-  absl::Status CheckSourceIsSuccessor(const MirrorPlan& plan) const {
-    if (has_known_source_ || 2 * plan.trashed_file_count <= destination_.directory.file_count) {
-      return absl::OkStatus();
-    }
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "%s is a mirror of another directory than %s, and %d of its %d files would be replaced or "
-        "deleted; nothing was changed. --overwrite moves them to the trash",
-        destination_.path, source_.path, plan.trashed_file_count,
-        destination_.directory.file_count));
+  absl::Status CheckDisplacement(uint64_t file_count) const {
+    return CheckMassDeletion(
+        {source_.path, destination_.path,
+         has_known_source_ ? SourceRecord::kSameSource : SourceRecord::kOtherSource,
+         source_.directory.file_count > 0, destination_.directory.file_count, file_count});
   }
 
   void ReportPlan(const MirrorPlan& plan, const PartialTree& destination) {
@@ -251,14 +403,6 @@ class MirrorPass {
     uint64_t total_bytes = 0;
     for (const PlannedFile& file : plan.files) total_bytes += file.copied_bytes;
     if (options_.report_total_bytes) options_.report_total_bytes(total_bytes);
-  }
-
-  absl::Status StoreState(const MirrorState& state) const {
-    return destination_.client
-        .UpdateFile(FileReference::FromId(destination_.directory.file_id),
-                    {.set_attributes = state.EncodeAttribute()})
-        .Get()
-        .status();
   }
 
   absl::Status MakeInterferenceError() const {
@@ -274,6 +418,11 @@ class MirrorPass {
   const MirrorOptions& options_;
   const ExclusionFilter& filter_;
   MirrorResult& result_;
+  MirrorState state_;
+  // What a mirror in the opposite direction has copied last.
+  std::optional<ReplaceableInstant> reverse_instant_;
+  // The directories of the destination that are known only as ancestors, before any change.
+  std::map<std::string, FileInfo> ancestors_;
   // The stored state has the present epoch of the source.
   bool has_current_epoch_ = false;
   // The two directories have been mirrored to each other before.
@@ -294,7 +443,7 @@ MirrorResult MirrorTree(Client& source, const std::string& source_directory, Cli
     result.status =
         mirror::MirrorPass({source, source_directory}, {destination, destination_directory},
                            options, *filter, result)
-            .RunPass();
+            .RunPass(/*is_last_pass=*/pass_count + 1 == mirror::kMaxPassCount);
     if (GetReason(result.status) != ErrorReason::kFileChanged) break;
   }
   return result;

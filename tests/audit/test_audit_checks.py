@@ -87,7 +87,7 @@ def create_record():
     add_change("append to a", {"a": ["m1", "m3"]})
     add_change("rename of a", {"a": None, "c": ["m1", "m3"]})
     add_sync("sync", 0, {"a": ["m1", "m3"], "b": ["m2"]}, start=sync_start)
-    add_sync("killed sync", -9, {"b": ["m2"], "c": ["m1"]}, fault="kill")
+    add_sync("killed sync", -9, {"a": ["m1"], "b": ["m2"]}, fault="kill")
     add_change("unknown removal", {"b": None}, is_acknowledged=False)
     add_sync("final sync", 0, {"b": ["m2"], "c": ["m1", "m3"]}, is_required=True)
     add_sync("refused sync", 1, {}, is_after_restore=True, message="the cluster was restored")
@@ -217,6 +217,8 @@ ALTERATIONS = [
     ("mirror", "sync", {"exit_status": None}),
     ("mirror", "killed sync", create_mirror(c=["m2", "m3"])),
     ("mirror", "killed sync", create_mirror(b=["m4"])),
+    ("mirror", "killed sync", create_mirror(c=["m1"])),
+    ("mirror", "killed sync", create_mirror(a=["m2"])),
     ("mirror", "killed sync", {"files": {"c": {"tokens": ["m1"], "partial_token": "m3"}}}),
     ("mirror", "killed sync", {"files": None}),
     ("mirror", "killed sync", {"exit_status": 1, "message": "someone else has written"}),

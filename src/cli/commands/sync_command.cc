@@ -26,8 +26,8 @@ namespace rackfs {
 namespace {
 
 // Indexed by MirrorAction.
-constexpr std::array kActionNames = {"create", "replace", "append",  "rename",
-                                     "update", "delete",  "conflict"};
+constexpr std::array kActionNames = {"create", "replace", "append",   "rename",
+                                     "update", "delete",  "conflict", "keep"};
 
 const char* GetActionName(MirrorAction action) { return kActionNames.at(static_cast<int>(action)); }
 
@@ -79,6 +79,12 @@ struct Synchronization {
       run_options.report_change = [&](const MirrorChange& change) {
         is_json ? json_printer.PrintElement(ConvertChangeToJson(change))
                 : PrintLine(FormatChange(change));
+      };
+    } else {
+      run_options.report_change = [&](const MirrorChange& change) {
+        if (change.action != MirrorAction::kKeep) return;
+        PrintError(absl::StrFormat("kept %s, which only %s has, because it is locked or read-only",
+                                   change.path, destination_path));
       };
     }
     MirrorResult result =
@@ -154,6 +160,20 @@ absl::StatusOr<std::unique_ptr<Client>> CreateClient(ClientConfig config, uint64
   return Client::Create(std::move(config));
 }
 
+void AddFinishCommand(Command& root) {
+  Command& command = root.AddCommand(
+      "finish-sync", "Check that a mirror is one instant, and complete an interrupted `sync`");
+  const auto& path = command.AddArgument("DESTINATION", "Directory in the cluster of --config");
+  SetClientAction(command, [&](Client& client) {
+    const MirrorResult result = FinishMirror(
+        client, path,
+        {.stop_token = InterceptTerminationSignals(), .report_error = PrintStatusMessage});
+    if (result.status.ok()) PrintLine(FormatResult(result));
+    if (!result.has_started) return result.status;
+    return MarkPartiallyApplied(result.status, "the destination is not one instant of its source");
+  });
+}
+
 }  // namespace
 
 void AddSyncCommand(Command& root) {
@@ -208,6 +228,7 @@ void AddSyncCommand(Command& root) {
     return interval ? RunService(synchronization, *interval, metrics_address.value_or(""))
                     : RunCommand(synchronization);
   });
+  AddFinishCommand(root);
 }
 
 }  // namespace rackfs

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/status.h"
+#include "metadata/changes/mirror_support.h"
 #include "metadata/changes/tree_tracking.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/namespace/resolution.h"
@@ -83,6 +84,7 @@ class PageBuilder {
     if (slot) {
       file_.Clear();
       FillFileInfo(tables_, caller_, *slot, file_);
+      AddMirrorFields(tables_, *slot, file_);
       file_.clear_name();
       file_.SerializeToString(entry.mutable_file());
     }

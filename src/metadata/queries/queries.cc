@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "metadata/changes/mirror_support.h"
 #include "metadata/changes/moved_files.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/namespace/resolution.h"
@@ -220,6 +221,7 @@ class Query {
   void SetFile(const ResolvedFile& file) {
     FillFileInfo(tables_, caller_, file.slot, *response_.mutable_file());
     AddReplacementTime(tables_, file.slot, *response_.mutable_file());
+    AddMirrorFields(tables_, file.slot, *response_.mutable_file());
     response_.mutable_file()->set_is_cold(IsColdFile(tables_, file.slot));
     // Includes the entries of a deleted directory.
     response_.mutable_file()->set_is_deleted(file.state == InodeState::kTrashed);
@@ -249,6 +251,7 @@ class Query {
     proto::FileInfo& entry = *response_.add_entries();
     FillFileInfo(tables_, caller_, slot, entry);
     AddReplacementTime(tables_, slot, entry);
+    AddMirrorFields(tables_, slot, entry);
     entry.set_is_cold(IsColdFile(tables_, slot));
     entry.set_is_deleted(are_entries_deleted_);
     return true;

@@ -361,8 +361,8 @@ def check_mirror(events):
             continue
         for path, blocks in run["files"].items():
             yield require(
-                list(blocks) == ["tokens"] and tree.has_version(blocks["tokens"], run["end"]),
-                f"path={path} has no whole version of the source:", blocks, run)
+                list(blocks) == ["tokens"] and tree.has_version(path, blocks["tokens"], run["end"]),
+                f"path={path} has no whole version of that path of the source:", blocks, run)
         if run["exit_status"] == 0:
             files = {path: blocks["tokens"] for path, blocks in run["files"].items()}
             yield require(tree.has_state(files, run["start"], run["end"]),

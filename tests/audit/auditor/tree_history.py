@@ -7,14 +7,12 @@ class TreeHistory:
     def __init__(self, changes):
         self._changes = changes
         self._start_by_version = {
-            tuple(tokens): change["start"]
-            for change in reversed(changes) for tokens in change["changes"].values() if tokens}
+            (path, tuple(tokens)): change["start"]
+            for change in reversed(changes) for path, tokens in change["changes"].items() if tokens}
 
-    def has_version(self, tokens, end):
-        """Returns whether a file may have had `tokens` before the time `end`.
-
-        The path does not matter, because sync renames before it updates and deletes."""
-        return self._start_by_version.get(tuple(tokens), math.inf) < end
+    def has_version(self, path, tokens, end):
+        """Returns whether `path` may have had `tokens` before the time `end`."""
+        return self._start_by_version.get((path, tuple(tokens)), math.inf) < end
 
     def has_state(self, files, start, end):
         """Returns whether the tree may have equalled `files` at one time from `start` to `end`.

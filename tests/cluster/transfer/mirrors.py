@@ -61,6 +61,9 @@ class Mirror:
     def check_equal_trees(self):
         assert self.describe_destination() == self.describe_source()
 
+    def list_uploads(self):
+        return self.destination.get_report("uploads", "list", self.destination_path)
+
     def list_trashed_paths(self):
         return sorted(entry["path"][len(self.destination_path) + 1:] for entry in
                       self.destination.get_report("trash", "list", self.destination_path))

@@ -75,7 +75,7 @@ def test_first_run_copies_all_properties(mirror, tmp_path):
     assert "retention lock" in mirror.destination.get_error(
         "rm", f"{mirror.destination_path}/locked")
     assert mirror.run_sync()["changes"] == {}
-    assert mirror.destination.get_report("uploads", "list") == []
+    assert mirror.list_uploads() == []
 
 
 def test_entries_at_the_limits_of_attributes_are_mirrored(mirror):
@@ -147,10 +147,11 @@ def test_renames_move_no_data_and_appends_only_their_bytes(mirror, options):
 
     assert mirror.run_sync(*options)["copied_bytes"] == 8
 
-    assert mirror.list_trashed_paths() == ["a", "b", "file"]
     if options:
+        assert mirror.list_trashed_paths() == ["a", "b", "file", "moved-log", "old"]
         mirror.check_equal_trees()
     else:
+        assert mirror.list_trashed_paths() == ["a", "b", "file"]
         destination = mirror.describe_destination()
         assert {"/old/inner/2", "/moved-log"} <= destination.keys()
         assert all(destination[path] == entry for path, entry in mirror.describe_source().items())
@@ -259,14 +260,13 @@ def test_foreign_change_stops_the_run_before_its_first_change(mirror, change):
 def test_file_that_someone_else_writes_during_the_run_stays(mirror, change):
     mirror.write_source_files({"y": b"new", "z": b"old"})
     mirror.run_sync("--delete")
-    # With one job, the second of these delays the small files too.
+    # These delay the publication.
     mirror.write_source_files({name: generate_bytes(3 * MIB, name) for name in "ab"})
     mirror.change_source(*change, stdin=b"new")
-    mirror.change_source("mkdir", "./started")
     with mirror.source.start_command(*mirror.arguments, "--delete", "--jobs=1",
                                      "--bwlimit=1MB/s") as process:
         try:
-            wait_until(lambda: "started" in mirror.destination.list_names(mirror.destination_path))
+            wait_until(mirror.list_uploads)
             mirror.change_destination("append", "-", "./z", stdin=b" foreign")
             assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
         finally:
@@ -281,7 +281,8 @@ def test_entries_that_the_destination_has_lost_are_restored(mirror):
     mirror.change_destination("rm", "--purge", "./purged")
     mirror.change_destination("mv", "./moved", "./elsewhere")
 
-    assert mirror.run_sync("--delete")["copied_bytes"] == 4
+    assert "someone else has written" in mirror.get_error("--delete")
+    assert mirror.run_sync("--delete", "--overwrite")["copied_bytes"] == 4
     mirror.check_equal_trees()
 
 
@@ -363,7 +364,7 @@ def test_killed_run_shows_no_partial_file_and_is_resumed(mirror):
     mirror.write_source_files({"large": generate_bytes(200 * MIB)})
 
     def get_staged_bytes():
-        return sum(upload["size"] for upload in mirror.destination.get_report("uploads", "list"))
+        return sum(upload["size"] for upload in mirror.list_uploads())
 
     with mirror.source.start_command(*mirror.arguments, "--bwlimit=100MB/s") as process:
         wait_until(get_staged_bytes)

@@ -7,7 +7,7 @@ import pytest
 
 from local_cluster import KIB, REPOSITORY, CommandLine, generate_bytes
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
-from test_master_recovery import empty_data_directories, start_restored_cluster
+from test_master_recovery import empty_data_directories
 
 
 @pytest.fixture
@@ -23,11 +23,13 @@ def run_backup_command(cluster, action):
                         "--config", cluster.get_nodes(role="master")[0].config_file)
 
 
-def restore_backup(cluster):
+def restore_backup(cluster, *accept_options):
     cluster.stop_nodes()
     empty_data_directories(cluster.get_nodes(role="master"))
     run_backup_command(cluster, "restore")
-    start_restored_cluster(cluster)
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore", *accept_options)
+    cluster.start_nodes()
 
 
 def list_manual_commands():
@@ -117,6 +119,41 @@ def test_restore_also_stops_a_mirror_of_a_parent_or_a_subdirectory(mirror):
     for path in ("/video", "/video/a/b"):
         assert "was restored" in select_directory(path).get_error()
     assert mirror.destination.read_file("/video/a/b/1") == b"new"
+
+
+def test_failback_after_a_second_restore_keeps_the_files_of_the_later_backup(mirror):
+    source, failback = mirror.source, mirror.get_reverse_mirror()
+    backup, older_backup, later_backup = (source.directory.with_suffix(suffix)
+                                          for suffix in (".backup", ".older", ".later"))
+    mirror.write_source_files({"index": b"1"})
+    run_backup_command(source, "backup")
+    backup.rename(older_backup)
+    mirror.run_sync("--delete")
+    mirror.write_source_files({"late": b"never mirrored"})
+    run_backup_command(source, "backup")
+    backup.rename(later_backup)
+    older_backup.rename(backup)
+    restore_backup(source, "--discard-later-backup")
+    failback.run_sync("--delete")
+    mirror.run_sync("--delete")
+    later_backup.rename(backup)
+    restore_backup(source)
+
+    assert "someone else has written /video/late" in failback.get_error("--delete")
+
+
+def test_failback_keeps_the_storage_rule_of_a_renamed_directory(cluster, second_cluster):
+    cluster.start_nodes("--racks=7", "--chunkservers-per-rack=2")
+    second_cluster.start_nodes(*SMALL_CLUSTER_OPTIONS)
+    cluster.run_command("mkdir", "/video")
+    mirror = Mirror(cluster, "/video", second_cluster, "/video")
+    mirror.write_source_files({"masters/1": b"1"})
+    mirror.change_source("storage-class", "./masters", "cold", "--after=1h")
+    mirror.run_sync("--delete")
+    mirror.change_destination("mv", "./masters", "./archive")
+    mirror.get_reverse_mirror().run_sync("--delete")
+
+    assert cluster.run_command("storage-class", "/video/archive").startswith(b"cold after 1h")
 
 
 def test_restored_destination_receives_the_lost_changes_again(mirror):

@@ -1,0 +1,14 @@
+# A suspended `sync` undid a later run
+
+**Found by** a model that tested `sync`. The resumed run restored an older version of one file, deleted a new one, and exited 0.
+
+**Cause.** It read the destination after its instant of the source, took the later run's copies for its own, and stored its state unconditionally.
+
+**Fix.** A pass reads `mirror.state` before its instant. Before its first change it stores a `run_id` there, on condition that the state is still the one that it read (`StateStore`). Every later write of the state has that condition too.
+A pass that has lost the state stops. It starts over only if no other run is active, so that two runs do not supersede each other in turn.
+
+An advisory lock was rejected: that of a killed run lasts for `session.timeout`, and that of a suspended one expires.
+
+**Cost.** Three requests for each of up to three writes of the state.
+
+**Tests.** `test_superseded_run_does_not_undo_a_later_one`, `test_suspended_run_changes_nothing_after_a_later_one`.
