@@ -185,6 +185,8 @@ class ClientCore {
   // For the requests that have no method of their own.
   Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request);
   Task<absl::StatusOr<proto::MutationResponse>> ApplyMutation(proto::MutationRequest request);
+  // See ClientSession.
+  Task<absl::Status> SetMirrorRun(proto::MirrorRun run);
 
   // Makes operations wait instead of failing early with kOverloaded. For a caller that bounds its
   // own concurrency and cannot pass a retryable error on.

@@ -151,6 +151,11 @@ Task<absl::StatusOr<proto::QueryResponse>> ClientCore::SendQuery(proto::QueryReq
   co_return co_await context_->masters.SendQuery(std::move(request));
 }
 
+Task<absl::Status> ClientCore::SetMirrorRun(proto::MirrorRun run) {
+  context_->session.SetMirrorRun(std::move(run));
+  co_return absl::OkStatus();
+}
+
 Task<absl::StatusOr<proto::MutationResponse>> ClientCore::ApplyMutation(
     proto::MutationRequest request) {
   co_return co_await context_->session.ApplyMutation(std::move(request));

@@ -4,16 +4,16 @@
 #include <memory>
 #include <vector>
 
-#include "rackfs/client.h"
+#include "mirror/tracked_tree.h"
 
 namespace rackfs::mirror {
 
 // Spreads requests over a client and copies of it, each of which has its own event loop.
 //
-// Thread ownership: SelectClient() is thread-safe. Lifetime: `client` must outlive the pool.
+// Thread ownership: SelectClient() is thread-safe. Lifetime: `root` must outlive the pool.
 class ClientPool {
  public:
-  explicit ClientPool(Client& client) : client_(client) {}
+  explicit ClientPool(const TreeRoot& root) : root_(root) {}
 
   // Adds none to a client with a bandwidth limit, which each copy would have again.
   absl::Status AddClients(size_t count);
@@ -22,7 +22,7 @@ class ClientPool {
   Client& SelectClient();
 
  private:
-  Client& client_;
+  const TreeRoot& root_;
   std::vector<std::unique_ptr<Client>> copies_;
   std::atomic<size_t> selection_count_ = 0;
 };

@@ -95,7 +95,7 @@ class FileCopier {
   const TreeRoot& destination_;
   Client& client_ = destination_.client;
   const StagingArea staging_area_{destination_};
-  ClientPool small_file_clients_{client_};
+  ClientPool small_file_clients_{destination_};
   std::atomic<uint64_t> copied_bytes_ = 0;
 };
 

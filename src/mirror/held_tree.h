@@ -44,7 +44,7 @@ class HeldTree {
 
   const TreeRoot& root_;
   const uint64_t rollback_count_;
-  ClientPool small_file_clients_{root_.client};
+  ClientPool small_file_clients_{root_};
   bool has_hold_ = false;
   Mutex mutex_;
   // By the target path and the rewrite version.

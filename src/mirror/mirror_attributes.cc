@@ -24,6 +24,7 @@ constexpr std::array kOriginFields = {&FileOrigin::history_id,
                                       &FileOrigin::property_crc32c,
                                       &FileOrigin::location_crc32c,
                                       &FileOrigin::placement_crc32cs};
+// proto::MirrorRun relies on the last field.
 constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::source_epoch_start_version,
                                      &MirrorState::source_directory_id,
@@ -35,8 +36,8 @@ constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::deletes_extraneous,
                                      &MirrorState::is_source_confirmed,
                                      &MirrorState::settled_version,
-                                     &MirrorState::run_id,
-                                     &MirrorState::publishing_version};
+                                     &MirrorState::publishing_version,
+                                     &MirrorState::run_id};
 // Format 1 has this many fields, and format 2 has more.
 constexpr size_t kFirstFormatFieldCount = 9;
 

@@ -46,9 +46,9 @@ absl::StatusOr<bool> ApplyJournal(const PublicationJournal& journal, const TreeR
   RETURN_IF_ERROR(state_store.StartRun(*state_store.GetState()));
   plan.VisitChanges(destination.GetTree(),
                     [&](const MirrorChange& change) { ++result.change_counts[change.action]; });
-  FileCopier copier(/*source=*/nullptr, state, root);
-  MirrorExecutor executor(journal.source_tree, root, destination.GetTree(), copier, state_store,
-                          options);
+  FileCopier copier(/*source=*/nullptr, state, state_store.GetRunRoot());
+  MirrorExecutor executor(journal.source_tree, state_store.GetRunRoot(), destination.GetTree(),
+                          copier, state_store, options);
   RETURN_IF_ERROR(executor.StageFiles(plan, &journal.contents));
   RETURN_IF_ERROR(executor.ExecutePlan(plan));
   return false;
@@ -84,7 +84,6 @@ absl::StatusOr<bool> RunCompletionPass(TreeRoot root, const MirrorOptions& optio
   RETURN_IF_ERROR(state_store.FinishRun(journal->final_state));
   result.source_time_unix_ns =
       static_cast<int64_t>(journal->final_state.source_max_change_time_unix_ns);
-  RETURN_IF_ERROR(StagingArea(root).DiscardFiles());
   return true;
 }
 

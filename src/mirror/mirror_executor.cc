@@ -123,8 +123,9 @@ absl::Status MirrorExecutor::UpdateDirectory(const std::string& path) {
 absl::Status MirrorExecutor::DeleteEntry(const std::string& path) {
   const FileInfo original = *destination_tree_.FindFile(path);
   RETURN_IF_ERROR(CheckVersion(path, original));
-  return client_.Remove(destination_.GetRequestPath(path), {.expected_file_id = original.file_id})
-      .Get();
+  RemoveOptions options = {.expected_file_id = original.file_id};
+  if (!original.is_directory) options.expected_version = original.version;
+  return client_.Remove(destination_.GetRequestPath(path), options).Get();
 }
 
 absl::Status MirrorExecutor::CheckVersion(const std::string& path, const FileInfo& original) {
@@ -250,11 +251,15 @@ absl::StatusOr<FileInfo> MirrorExecutor::ChangeBase(const PlannedFile& planned,
   ASSIGN_OR_RETURN(FileInfo copy, copier_.UpdateCopy(file, location, final_location, base, staged));
   if (planned.base_path == planned.path) return copy;
   const std::optional<FileInfo> replaced = FindOriginalFile(planned.path);
-  if (replaced) RETURN_IF_ERROR(CheckVersion(planned.path, *replaced));
+  RenameOptions options = {.expected_destination_id = 0};
+  if (replaced) {
+    RETURN_IF_ERROR(CheckVersion(planned.path, *replaced));
+    options = {/*overwrite=*/true, replaced->file_id, replaced->version};
+  }
   RETURN_IF_ERROR(client_
                       .Rename(MakeRelativePath(location.directory_id, location.name),
                               MakeRelativePath(final_location.directory_id, final_location.name),
-                              {replaced.has_value(), replaced ? replaced->file_id : 0})
+                              options)
                       .Get());
   return copy;
 }

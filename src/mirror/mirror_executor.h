@@ -70,7 +70,7 @@ class MirrorExecutor {
   TransferOptions MakeTransferOptions() const;
   std::optional<FileInfo> FindOriginalFile(const std::string& path) const;
   FileLocation GetLocation(const std::string& path);
-  // The plan can be days old, and a removal or a rename can require only the id.
+  // The plan can be days old, and no mutation is conditional on the properties of a file.
   absl::Status CheckVersion(const std::string& path, const FileInfo& original);
 
   absl::Status VisitFiles(const std::deque<PlannedFile>& files, bool transfers_data,

@@ -91,7 +91,7 @@ absl::StatusOr<std::optional<PublicationJournal>> PublicationJournal::LoadJourna
   return journal;
 }
 
-absl::Status PublicationJournal::StoreJournal(const TreeRoot& destination) const {
+absl::Status PublicationJournal::StoreIfSpaceAllows(const TreeRoot& destination) const {
   proto::MirrorJournal stored;
   stored.set_final_state(final_state.EncodeAttribute().at(kMirrorStateAttribute));
   stored.set_max_change_time_unix_ns(max_change_time_unix_ns);
@@ -111,18 +111,21 @@ absl::Status PublicationJournal::StoreJournal(const TreeRoot& destination) const
     stored_content.set_base_length(content.base.length);
     stored_content.set_staged_hole_bytes(content.staged.hole_bytes);
   }
-  if (const size_t size = stored.ByteSizeLong(); size > kMaxJournalBytes) {
-    return absl::ResourceExhaustedError(absl::StrFormat("the journal has size=%d", size));
+  if (stored.ByteSizeLong() > kMaxJournalBytes) return absl::OkStatus();
+  const StagingArea staging_area(destination);
+  const absl::StatusOr<FileInfo> file = staging_area.OpenFile(
+      GetStagingName(final_state.source_version), /*path=*/"", /*replaces_data=*/true);
+  absl::Status status = file.status();
+  if (file.ok()) {
+    const FileWriter writer =
+        destination.client.OpenWriterAt(FileReference::FromId(file->file_id), 0);
+    status = writer.Write(Buffer::CopyFrom(stored.SerializeAsString())).Get();
+    if (status.ok()) status = writer.Close().Get().status();
   }
-  ASSIGN_OR_RETURN(const FileInfo file,
-                   StagingArea(destination)
-                       .OpenFile(GetStagingName(final_state.source_version), /*path=*/"",
-                                 /*replaces_data=*/true));
-  const FileReference reference = FileReference::FromId(file.file_id);
-  if (file.size > 0) RETURN_IF_ERROR(destination.client.Truncate(reference, 0).Get().status());
-  const FileWriter writer = destination.client.OpenWriterAt(reference, 0);
-  RETURN_IF_ERROR(writer.Write(Buffer::CopyFrom(stored.SerializeAsString())).Get());
-  return writer.Close().Get().status();
+  if (!absl::IsResourceExhausted(status) && GetReason(status) != ErrorReason::kTooFewRacks) {
+    return status;
+  }
+  return file.ok() ? staging_area.DiscardFiles({file->file_id}) : absl::OkStatus();
 }
 
 }  // namespace rackfs::mirror

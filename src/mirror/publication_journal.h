@@ -22,7 +22,8 @@ struct PublicationJournal {
   static absl::StatusOr<std::optional<PublicationJournal>> LoadJournal(const TreeRoot& destination,
                                                                        uint64_t publishing_version);
 
-  absl::Status StoreJournal(const TreeRoot& destination) const;
+  // Also succeeds if the destination is full, so that it can receive the deletions that make room.
+  absl::Status StoreIfSpaceAllows(const TreeRoot& destination) const;
 
   // The state once all changes are applied.
   MirrorState final_state;

@@ -1,7 +1,6 @@
 #include "mirror/staging_area.h"
 
-#include <utility>
-#include <vector>
+#include <algorithm>
 
 #include <absl/strings/str_cat.h>
 
@@ -12,6 +11,7 @@ namespace {
 
 // Stands for a path that cannot take a file yet. Nothing is published there.
 constexpr const char* kPlaceholderName = ".rackfs-sync";
+constexpr ptrdiff_t kDiscardBatchSize = 1000;
 
 }  // namespace
 
@@ -43,20 +43,28 @@ absl::StatusOr<std::optional<FileInfo>> StagingArea::FindFile(const std::string&
   return page.entries.front();
 }
 
-absl::Status StagingArea::DiscardFiles(
-    const std::function<bool(const std::string&)>& keeps_file) const {
-  Client& client = destination_.client;
+absl::StatusOr<std::vector<uint64_t>> StagingArea::ListFileIds(
+    const std::function<bool(const std::string&)>& selects_file) const {
   const std::string prefix = GetKeyPrefix();
+  std::vector<uint64_t> file_ids;
   for (std::optional<std::string> start_after = ""; start_after;) {
-    ASSIGN_OR_RETURN(const ListPage page, client.ListStagingFiles({*start_after, prefix}).Get());
-    std::vector<uint64_t> file_ids;
+    ASSIGN_OR_RETURN(const ListPage page,
+                     destination_.client.ListStagingFiles({*start_after, prefix}).Get());
     for (const FileInfo& file : page.entries) {
-      if (!keeps_file || !keeps_file(file.name.substr(prefix.size()))) {
+      if (!selects_file || selects_file(file.name.substr(prefix.size()))) {
         file_ids.push_back(file.file_id);
       }
     }
-    if (!file_ids.empty()) RETURN_IF_ERROR(client.DiscardStagingFiles(std::move(file_ids)).Get());
     start_after = page.next_start_after;
+  }
+  return file_ids;
+}
+
+absl::Status StagingArea::DiscardFiles(const std::vector<uint64_t>& file_ids) const {
+  for (auto first = file_ids.begin(); first != file_ids.end();) {
+    const auto last = first + std::min(kDiscardBatchSize, file_ids.end() - first);
+    RETURN_IF_ERROR(destination_.client.DiscardStagingFiles({first, last}).Get());
+    first = last;
   }
   return absl::OkStatus();
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -24,8 +25,10 @@ class StagingArea {
   absl::StatusOr<FileInfo> OpenFile(const std::string& name, const std::string& path,
                                     bool replaces_data) const;
   absl::StatusOr<std::optional<FileInfo>> FindFile(const std::string& name) const;
-  // Discards the files whose names `keeps_file` rejects, or without it all.
-  absl::Status DiscardFiles(const std::function<bool(const std::string&)>& keeps_file = {}) const;
+  // Returns the files whose names `selects_file` accepts, or without it all.
+  absl::StatusOr<std::vector<uint64_t>> ListFileIds(
+      const std::function<bool(const std::string&)>& selects_file = {}) const;
+  absl::Status DiscardFiles(const std::vector<uint64_t>& file_ids) const;
 
  private:
   std::string GetKeyPrefix() const;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 
 #include "common/status.h"
+#include "mirror/staging_area.h"
 
 namespace rackfs::mirror {
 namespace {
@@ -16,7 +17,11 @@ constexpr std::chrono::seconds kCheckInterval{1};
 
 absl::Status StateStore::StartRun(MirrorState state) {
   RETURN_IF_ERROR(ReplaceState(state, /*is_new_run=*/true));
-  has_run_ = true;
+  TreeRoot root = destination_;
+  root.run_id = state_->run_id;
+  ASSIGN_OR_RETURN(run_client_, root.CopyClient());
+  run_root_.emplace(TreeRoot{*run_client_, root.path, root.directory, root.history_id,
+                             root.epoch_start_version, root.run_id});
   return absl::OkStatus();
 }
 
@@ -27,8 +32,12 @@ absl::Status StateStore::SetPublishingVersion(uint64_t version) {
 }
 
 absl::Status StateStore::FinishRun(MirrorState state) {
+  // A later run gives new ids to the files that it takes over.
+  const StagingArea staging_area(destination_);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids, staging_area.ListFileIds());
   state.run_id = state.publishing_version = 0;
-  return ReplaceState(state, /*is_new_run=*/false);
+  RETURN_IF_ERROR(ReplaceState(state, /*is_new_run=*/false));
+  return staging_area.DiscardFiles(file_ids);
 }
 
 absl::Status StateStore::CheckCurrent() const {
@@ -38,7 +47,7 @@ absl::Status StateStore::CheckCurrent() const {
   if (state == state_) return absl::OkStatus();
   const absl::Status status = absl::AbortedError(
       absl::StrFormat("another synchronization of %s has superseded this one", destination_.path));
-  const bool has_other_run = has_run_ && state && state->run_id > state_->run_id;
+  const bool has_other_run = run_root_ && state && state->run_id > state_->run_id;
   return has_other_run ? status : WithReason(status, ErrorReason::kFileChanged);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 
 #include <absl/status/status.h>
@@ -27,9 +28,13 @@ class StateStore {
   // Stores `state` with a new MirrorState::run_id. Returns ErrorReason::kFileChanged if another
   // pass was first.
   absl::Status StartRun(MirrorState state);
+  // After StartRun(): the destination with a client whose changes the masters refuse once the run
+  // is superseded, from feature level 5 on.
+  const TreeRoot& GetRunRoot() const { return *run_root_; }
   // The others fail like CheckCurrent().
   absl::Status SetPublishingVersion(uint64_t version);
-  // Stores `state` as that of a complete destination without a run.
+  // Stores `state` as that of a complete destination without a run, and discards the
+  // StagingArea.
   absl::Status FinishRun(MirrorState state);
 
   // Returns Aborted if the pass is superseded. The reason is ErrorReason::kFileChanged unless a new
@@ -43,7 +48,8 @@ class StateStore {
 
   const TreeRoot& destination_;
   std::optional<MirrorState> state_;
-  bool has_run_ = false;
+  std::unique_ptr<Client> run_client_;
+  std::optional<TreeRoot> run_root_;
   Mutex mutex_;
   std::chrono::steady_clock::time_point next_check_time_ ABSL_GUARDED_BY(mutex_);
   absl::Status check_status_ ABSL_GUARDED_BY(mutex_);

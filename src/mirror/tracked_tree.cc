@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "client/administration.h"
 #include "client/client_loop.h"
 #include "client/transfer/local_file.h"
 #include "client/tree/tree_path.h"
@@ -53,6 +54,19 @@ absl::Status TreeRoot::CheckPathIsUnchanged() const {
   return WithReason(
       absl::AbortedError(absl::StrFormat("%s was replaced during the synchronization", path)),
       ErrorReason::kFileChanged);
+}
+
+absl::StatusOr<std::unique_ptr<Client>> TreeRoot::CopyClient() const {
+  ASSIGN_OR_RETURN(std::unique_ptr<Client> copy,
+                   Client::Create(ClientLoop::FromClient(client).GetConfig()));
+  RETURN_IF_ERROR(DisableEarlyRefusals(*copy));
+  if (run_id == 0) return copy;
+  proto::MirrorRun run;
+  run.set_directory_id(directory.file_id);
+  run.set_run_id(run_id);
+  ClientLoop& loop = ClientLoop::FromClient(*copy);
+  RETURN_IF_ERROR(loop.StartOperation(loop.GetCore().SetMirrorRun(run)).Get());
+  return copy;
 }
 
 absl::Status TreeRoot::SetHold(uint64_t held_version) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -26,6 +27,8 @@ struct TreeRoot {
   absl::StatusOr<uint64_t> GetCurrentVersion() const;
   // Returns ErrorReason::kFileChanged unless `path` has named `directory` since its lookup.
   absl::Status CheckPathIsUnchanged() const;
+  // Returns a client like `client` with its own event loop, whose changes depend on `run_id`.
+  absl::StatusOr<std::unique_ptr<Client>> CopyClient() const;
   // Sends proto::HoldTree.
   absl::Status SetHold(uint64_t held_version) const;
 
@@ -36,6 +39,8 @@ struct TreeRoot {
   // As in proto::TreeChanges. Zero until TrackedTree::StartTracking().
   uint64_t history_id = 0;
   uint64_t epoch_start_version = 0;
+  // The MirrorState::run_id on which the changes of `client` depend, or zero.
+  uint64_t run_id = 0;
 };
 
 // Reads the paths of a stored tree that have changed since a version, and further ones on demand.

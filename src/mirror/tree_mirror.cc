@@ -95,7 +95,7 @@ class MirrorPass {
     if (!plan.IsEmpty()) RETURN_IF_ERROR(state_store.StartRun(start_state));
     ReportPlan(plan, destination.GetTree());
     if (!plan.IsEmpty()) {
-      FileCopier copier(&held_source, state_, destination_);
+      FileCopier copier(&held_source, state_, state_store.GetRunRoot());
       const absl::Status status =
           ApplyPlan(plan, source, destination, copier, state_store, is_last_pass);
       result_.copied_bytes += copier.GetCopiedBytes();
@@ -108,13 +108,14 @@ class MirrorPass {
     if (GetRollbackCount(destination_.client) != rollback_count) return MakeInterferenceError();
     RETURN_IF_ERROR(state_store.FinishRun(state_));
     if (state_.settled_version != previous_settled_version) RemoveRenameRecords(plan);
-    return StagingArea(destination_).DiscardFiles();
+    return absl::OkStatus();
   }
 
   // The destination keeps its instant until all content has arrived, unless it has never had one.
   absl::Status ApplyPlan(const MirrorPlan& plan, TrackedTree& source, TrackedTree& destination,
                          FileCopier& copier, StateStore& state_store, bool is_last_pass) {
-    const StagingArea staging_area(destination_);
+    const TreeRoot& run_root = state_store.GetRunRoot();
+    const StagingArea staging_area(run_root);
     const MirrorState start_state = *state_store.GetState();
     const bool is_incomplete = start_state.publishing_version != 0;
     std::optional<FileInfo> earlier_journal;
@@ -123,45 +124,36 @@ class MirrorPass {
                                             start_state.publishing_version)));
     }
     // An interrupted publication can be finished until this one begins.
-    if (!earlier_journal) RETURN_IF_ERROR(DiscardUnusedContent(plan, source.GetTree(), copier));
+    if (!earlier_journal) {
+      RETURN_IF_ERROR(DiscardUnusedContent(staging_area, plan, source.GetTree(), copier));
+    }
 
-    MirrorExecutor executor(source.GetTree(), destination_, destination.GetTree(), copier,
-                            state_store, options_);
+    MirrorExecutor executor(source.GetTree(), run_root, destination.GetTree(), copier, state_store,
+                            options_);
     const bool is_first_copy = start_state.source_version == 0 && !earlier_journal &&
                                (is_incomplete || destination_.directory.file_count == 0);
     if (!is_first_copy) {
       RETURN_IF_ERROR(executor.StageFiles(plan, /*earlier_contents=*/nullptr));
       const absl::Status entry_error = executor.GetEntryError();
       if (GetReason(entry_error) == ErrorReason::kFileChanged && !is_last_pass) return entry_error;
-      if (entry_error.ok()) RETURN_IF_ERROR(StoreJournal(plan, source, destination, executor));
+      if (entry_error.ok()) {
+        const PublicationJournal journal = {
+            state_, destination.GetMaxChangeTimeUnixNs(), options_.excluded_patterns,
+            PublicationJournal::SelectChangedEntries(source.GetTree(), plan),
+            executor.GetPreparedContents()};
+        RETURN_IF_ERROR(journal.StoreIfSpaceAllows(run_root));
+      }
       RETURN_IF_ERROR(destination_.CheckPathIsUnchanged());
     }
     RETURN_IF_ERROR(state_store.SetPublishingVersion(state_.source_version));
     return executor.ExecutePlan(plan);
   }
 
-  absl::Status StoreJournal(const MirrorPlan& plan, TrackedTree& source, TrackedTree& destination,
-                            MirrorExecutor& executor) const {
-    const PublicationJournal journal = {
-        state_, destination.GetMaxChangeTimeUnixNs(), options_.excluded_patterns,
-        PublicationJournal::SelectChangedEntries(source.GetTree(), plan),
-        executor.GetPreparedContents()};
-    const absl::Status status = journal.StoreJournal(destination_);
-    if (!absl::IsResourceExhausted(status) && GetReason(status) != ErrorReason::kTooFewRacks) {
-      return status;
-    }
-    // Otherwise a full destination could not receive the deletions that make room.
-    const std::string name = PublicationJournal::GetStagingName(state_.source_version);
-    return StagingArea(destination_).DiscardFiles([&](const std::string& other_name) {
-      return other_name != name;
-    });
-  }
-
   // Obsolete partial copies could fill the quota, so that no run succeeds.
-  absl::Status DiscardUnusedContent(const MirrorPlan& plan, const PartialTree& source,
-                                    const FileCopier& copier) const {
+  static absl::Status DiscardUnusedContent(const StagingArea& staging_area, const MirrorPlan& plan,
+                                           const PartialTree& source, const FileCopier& copier) {
     std::optional<absl::flat_hash_set<std::string>> used_names;
-    return StagingArea(destination_).DiscardFiles([&](const std::string& name) {
+    const auto is_unused = [&](const std::string& name) {
       if (!used_names) {
         used_names.emplace();
         for (const PlannedFile& planned : plan.files) {
@@ -170,8 +162,10 @@ class MirrorPass {
           if (!planned.prefix.is_certain) used_names->insert(copier.GetStagingName(file, 0));
         }
       }
-      return used_names->contains(name);
-    });
+      return !used_names->contains(name);
+    };
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids, staging_area.ListFileIds(is_unused));
+    return staging_area.DiscardFiles(file_ids);
   }
 
   // Fails if the destination differs from the source. Advances the versions of the state beyond the

@@ -35,6 +35,10 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
     if (options.rollback_count && options.rollback_count != masters_.GetRollbackCount()) {
       co_return absl::UnavailableError("the masters were restored during the operation");
     }
+    if (mirror_run_ && feature_level_ >= kFeatureLevel5 && !request.has_allocate_chunks() &&
+        !request.has_release_chunks()) {
+      *request.mutable_mirror_run() = *mirror_run_;
+    }
     absl::StatusOr<proto::MutationResponse> response = co_await SendInSession(request, options);
     const absl::Status status = response.ok() ? DecodeError(response->error()) : response.status();
     if (status.ok()) co_return response;

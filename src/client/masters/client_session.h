@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include <absl/container/btree_set.h>
 
@@ -52,6 +54,9 @@ class ClientSession {
   // for being idle.
   void AddSlowWrites(int count) { slow_write_count_ += count; }
 
+  // From feature level 5 on, makes the later changes of files conditional on `run`.
+  void SetMirrorRun(proto::MirrorRun run) { mirror_run_ = std::move(run); }
+
   // `observer` must outlive Runtime::Shutdown().
   void SetObserver(MutationObserver* observer) { observer_ = observer; }
 
@@ -78,6 +83,7 @@ class ClientSession {
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;
   MutationObserver* observer_ = nullptr;
+  std::optional<proto::MirrorRun> mirror_run_;
 };
 
 }  // namespace rackfs

@@ -7,6 +7,7 @@
 #include "client/read/hedged_read.h"
 #include "client/read/load_probe.h"
 #include "client/read/replica_errors.h"
+#include "client/read/unavailable_data.h"
 #include "common/crc32c.h"
 
 namespace rackfs {
@@ -122,7 +123,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
           extent->parity_state() != proto::LocatedExtent::PARITY_STATE_UNAVAILABLE) {
         co_return absl::DataLossError("no replica is intact: " + details);
       }
-      co_return absl::UnavailableError("no replica on a live server is intact: " + details);
+      co_return MakeUnavailableDataError("no replica on a live server is intact: " + details);
     }
     damaged_extent = is_damaged ? extent : nullptr;
     if (!IsOverloaded(error)) {

@@ -4,6 +4,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "client/read/unavailable_data.h"
 #include "rackfs/errors.h"
 
 namespace rackfs {
@@ -80,7 +81,7 @@ void ParallelJobs::RunJobs() {
 
 void ParallelJobs::RecordResult(const absl::Status& status) {
   ++completed_count_;
-  if (IsRetryable(status) || absl::IsCancelled(status) ||
+  if ((IsRetryable(status) && !IsUnavailableData(status)) || absl::IsCancelled(status) ||
       GetReason(status) == ErrorReason::kOutcomeUnknown) {
     stopping_error_.Update(status);
     queue_.clear();

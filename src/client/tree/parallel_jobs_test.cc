@@ -2,6 +2,8 @@
 
 #include <atomic>
 
+#include "client/read/unavailable_data.h"
+#include "common/status.h"
 #include "common/testing.h"
 
 namespace rackfs {
@@ -19,6 +21,14 @@ TEST(ParallelJobsTest, FailureOfOneFileDoesNotStopOthers) {
 
   EXPECT_EQ(jobs.Finish().message(), "1 of 100 files failed");
   EXPECT_EQ(run_count, 100);
+}
+
+TEST(ParallelJobsTest, FileOnDeadServersDoesNotStopOthers) {
+  ParallelJobs jobs(1);
+  ASSERT_OK(jobs.AddJob([] { return AddContext(MakeUnavailableDataError("dead"), "/file"); }));
+  for (int index = 0; index < 9; ++index) ASSERT_OK(jobs.AddJob(absl::OkStatus));
+
+  EXPECT_EQ(jobs.Finish().message(), "1 of 10 files failed");
 }
 
 TEST(ParallelJobsTest, UnavailableClusterStopsRemainingJobs) {

@@ -4,6 +4,7 @@
 
 #include "common/error_proto.h"
 #include "common/status.h"
+#include "metadata/changes/mirror_support.h"
 #include "metadata/feature_level_fields.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutations/mutation.h"
@@ -113,6 +114,11 @@ absl::Status ExecuteRequest(Tables& tables, const proto::ClientCommand& command,
     return MakeOverloadedError(absl::StrFormat("the pending results of the session exceed %d bytes",
                                                kMaxSessionResultBytes),
                                kRetryDelay);
+  }
+  if (request.has_mirror_run()) {
+    RETURN_IF_ERROR(CheckMirrorRun(tables, GetCaller(command),
+                                   tables.teams.GetKeyOptions(GetPrincipal(command)).path(),
+                                   request.mirror_run()));
   }
   return Mutation(tables, GetCaller(command), command.is_server(), session_id, time_unix_ms,
                   response)

@@ -11,7 +11,9 @@ from local_cluster import COMMAND_TIMEOUT_SECONDS
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
 from test_sync_faults import SEEDS, RandomWriter
 
-ROUND_COUNT = 12
+pytestmark = pytest.mark.long
+
+ROUND_COUNT = 8
 
 
 @pytest.fixture

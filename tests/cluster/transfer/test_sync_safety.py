@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import uuid
 from pathlib import Path
 
 import pytest
@@ -24,8 +25,8 @@ def sites(tmp_path_factory):
 
 
 @pytest.fixture
-def mirror(sites, tmp_path):
-    path = f"/trees/{tmp_path.name}"
+def mirror(sites):
+    path = f"/trees/{uuid.uuid4().hex}"
     sites[0].run_command("mkdir", "-p", path)
     return Mirror(sites[0], path, sites[1], path)
 
