@@ -145,7 +145,7 @@ absl::StatusOr<FileInfo> FileCopier::UpdateCopy(const FileInfo& file, const File
 
 absl::StatusOr<ContentPart> FileCopier::FindStagedContent(const FileInfo& file, uint64_t offset,
                                                           uint64_t hole_bytes) {
-  const absl::Status missing_error =
+  absl::Status missing_error =
       absl::FailedPreconditionError("the staged content has expired, or was discarded or lost");
   const uint64_t length = file.size - offset;
   ASSIGN_OR_RETURN(const std::optional<FileInfo> staged,

@@ -43,7 +43,6 @@ absl::StatusOr<bool> ApplyJournal(const PublicationJournal& journal, const TreeR
         plan.conflicting_paths.size()));
   }
   result.has_started = true;
-  RETURN_IF_ERROR(state_store.StartRun(*state_store.GetState()));
   plan.VisitChanges(destination.GetTree(),
                     [&](const MirrorChange& change) { ++result.change_counts[change.action]; });
   FileCopier copier(/*source=*/nullptr, state, state_store.GetRunRoot());
@@ -78,6 +77,8 @@ absl::StatusOr<bool> RunCompletionPass(TreeRoot root, const MirrorOptions& optio
         "or is older than staging.lifetime. What it has replaced or deleted is in the trash",
         root.path));
   }
+  // The interrupted run must not change the tree during its comparison.
+  RETURN_IF_ERROR(state_store.StartRun(*state));
   ASSIGN_OR_RETURN(const bool is_applied,
                    ApplyJournal(*journal, root, state_store, options, result));
   if (!is_applied) return false;

@@ -242,7 +242,7 @@ absl::Status MirrorExecutor::CopyFile(const PlannedFile& planned) {
 absl::StatusOr<FileInfo> MirrorExecutor::ChangeBase(const PlannedFile& planned,
                                                     const FileInfo& file,
                                                     const ContentPart& staged) {
-  const FileInfo base = *destination_tree_.FindFile(planned.base_path);
+  FileInfo base = *destination_tree_.FindFile(planned.base_path);
   RETURN_IF_ERROR(CheckVersion(planned.base_path, base));
   if (planned.only_locks) return base;
   const FileLocation location = GetLocation(planned.base_path);

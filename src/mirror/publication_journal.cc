@@ -64,7 +64,7 @@ absl::StatusOr<std::optional<PublicationJournal>> PublicationJournal::LoadJourna
   if (!file) return std::nullopt;
   ASSIGN_OR_RETURN(const Buffer bytes,
                    destination.client.ReadFile(FileReference::FromId(file->file_id)).Get());
-  const absl::Status malformed_error = absl::DataLossError(
+  absl::Status malformed_error = absl::DataLossError(
       absl::StrFormat("the journal of the synchronization of %s is malformed", destination.path));
   proto::MirrorJournal stored;
   if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return malformed_error;

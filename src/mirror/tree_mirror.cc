@@ -57,7 +57,7 @@ class MirrorPass {
   absl::Status RunPass(bool is_last_pass) {
     RETURN_IF_ERROR(OpenRoots());
     StateStore state_store(destination_);
-    const absl::Status status = MirrorTrees(state_store, is_last_pass);
+    absl::Status status = MirrorTrees(state_store, is_last_pass);
     if (status.ok() || options_.is_dry_run || IsRetryable(status) ||
         options_.stop_token.stop_requested()) {
       return status;
@@ -134,7 +134,7 @@ class MirrorPass {
                                (is_incomplete || destination_.directory.file_count == 0);
     if (!is_first_copy) {
       RETURN_IF_ERROR(executor.StageFiles(plan, /*earlier_contents=*/nullptr));
-      const absl::Status entry_error = executor.GetEntryError();
+      absl::Status entry_error = executor.GetEntryError();
       if (GetReason(entry_error) == ErrorReason::kFileChanged && !is_last_pass) return entry_error;
       if (entry_error.ok()) {
         const PublicationJournal journal = {
