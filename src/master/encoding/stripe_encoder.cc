@@ -1,6 +1,7 @@
 #include "master/encoding/stripe_encoder.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "master/encoding/class_surveyor.h"
 #include "master/encoding/encoding_job.h"
@@ -162,7 +163,7 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
       if (stripe.IsCold()) continue;
       if (term_.GetChunkClasses().vacated_stripe_ids.contains(stripe_id) ||
           stripe.vacancy_unix_ms || 2 * stripe.GetDataChunkIds().size() <= shape_.max_data_count ||
-          outages.CountAbsentMembers(stripe_id) > 0) {
+          outages.CountAbsentMembers(stripe_id) > 0 || NeedsDivision(stripe)) {
         stripe_ids.push_back(stripe_id);
       }
     }
@@ -181,12 +182,23 @@ Task<> StripeEncoder::PlanReplacements(StripePlanner& planner, bool merges_strip
   }
 }
 
+bool StripeEncoder::NeedsDivision(const Stripe& stripe) const {
+  const StripeSpreadTracker& spreads = term_.GetStripeSpreads();
+  if (!creates_stripes_ || !context_.GetState().HasFeatureLevel(kFeatureLevel5) ||
+      spreads.GetCapacity().GetTargetSpread(stripe.chunk_ids.size()) != StripeSpread::kNone) {
+    return false;
+  }
+  const auto entry = spreads.GetWeakStripes().find(stripe.stripe_id);
+  return entry != spreads.GetWeakStripes().end() && entry->second == StripeSpread::kNone;
+}
+
 StripePlan StripeEncoder::PlanReplacement(const Stripe& stripe, bool merges_stripes) const {
   const std::span<const ChunkId> data_ids = stripe.GetDataChunkIds();
   // The other members cannot rebuild that many.
   const bool is_undecodable = term_.GetTracker().GetStripeOutages().CountAbsentMembers(
                                   stripe.stripe_id) > stripe.parity_count;
-  const bool is_required = is_undecodable || HasExcessVacancy(context_, stripe) ||
+  const bool is_required = is_undecodable || NeedsDivision(stripe) ||
+                           HasExcessVacancy(context_, stripe) ||
                            (stripe.vacancy_unix_ms && term_.GetWritableSpace().is_nearly_full) ||
                            term_.GetChunkClasses().vacated_stripe_ids.contains(stripe.stripe_id);
   if (!is_required && (!merges_stripes || 2 * data_ids.size() > shape_.max_data_count)) return {};
@@ -263,19 +275,45 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
 }
 
 Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
+  const std::vector<StripePlan> plans = DividePlan(std::move(plan));
+  (co_await EncodePlans(plans, job_id, {})).IgnoreError();
+  throttle_.RemoveJob(job_id);
+}
+
+std::vector<StripePlan> StripeEncoder::DividePlan(StripePlan plan) const {
+  const Stripe* stripe =
+      context_.IsActive()
+          ? context_.GetState().GetStripes().FindCommittedStripe(plan.members.front().chunk_id)
+          : nullptr;
+  if (stripe == nullptr || !NeedsDivision(*stripe)) return {std::move(plan)};
+  std::vector<StripePlan> plans((plan.members.size() - 1) / shape_.max_data_count + 1);
+  // The members of each server set are dealt out in turn.
+  std::ranges::sort(plan.members, {}, [](const StripePlan::Member& member) {
+    return std::tie(member.servers, member.chunk_id);
+  });
+  for (size_t index = 0; index < plan.members.size(); ++index)
+    plans[index % plans.size()].members.push_back(plan.members[index]);
+  return plans;
+}
+
+Task<absl::Status> StripeEncoder::EncodePlans(std::span<const StripePlan> plans,
+                                              EncodingThrottle::JobId job_id,
+                                              std::vector<proto::CommitStripe> commits) {
+  if (plans.empty()) co_return co_await CommitStripes(term_, settings_, std::move(commits));
   proto::StripeCode code;
   code.set_data_position_count(kMaxStripeDataCount);
   std::vector<ChunkId> chunk_ids;
-  chunk_ids.reserve(plan.members.size());
-  for (const StripePlan::Member& member : plan.members) chunk_ids.push_back(member.chunk_id);
+  chunk_ids.reserve(plans.front().members.size());
+  for (const StripePlan::Member& member : plans.front().members)
+    chunk_ids.push_back(member.chunk_id);
   EncodingJob job(term_, throttle_, job_id,
-                  {.place_parity = [&] { return PlaceParity(plan); },
+                  {.place_parity = [&] { return PlaceParity(plans.front()); },
                    .commit_stripe =
                        [&](proto::CommitStripe commit) {
-                         return CommitStripes(term_, settings_, {std::move(commit)});
+                         commits.push_back(std::move(commit));
+                         return EncodePlans(plans.subspan(1), job_id, std::move(commits));
                        }});
-  (co_await job.EncodeStripe(std::move(code), std::move(chunk_ids))).IgnoreError();
-  throttle_.RemoveJob(job_id);
+  co_return co_await job.EncodeStripe(std::move(code), std::move(chunk_ids));
 }
 
 absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePlan& plan) {

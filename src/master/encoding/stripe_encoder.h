@@ -31,6 +31,8 @@ class StripeEncoder {
   // `chunk_count` counts the calls of one pass.
   Task<> PlanChunk(StripePlanner& planner, ChunkId chunk_id, size_t& chunk_count);
   Task<> PlanReplacements(StripePlanner& planner, bool merges_stripes);
+  // True if the stripe does not survive three servers, and only narrower ones can.
+  bool NeedsDivision(const Stripe& stripe) const;
   // The result is empty if the stripe is to stay.
   StripePlan PlanReplacement(const Stripe& stripe, bool merges_stripes) const;
   // Omits the chunks that need no parity. The result is empty if another cannot be encoded now.
@@ -40,6 +42,11 @@ class StripeEncoder {
   Task<> StartReplacement(StripePlan plan);
   Task<> StartJob(StripePlan plan);
   Task<> RunJob(StripePlan plan, EncodingThrottle::JobId job_id);
+  // Returns `plan` itself, unless it replaces a stripe that NeedsDivision().
+  std::vector<StripePlan> DividePlan(StripePlan plan) const;
+  // Commits the stripes of `plans`, which must outlive the call, together with `commits`.
+  Task<absl::Status> EncodePlans(std::span<const StripePlan> plans, EncodingThrottle::JobId job_id,
+                                 std::vector<proto::CommitStripe> commits);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const StripePlan& plan);
 
   LeaderTerm& term_;
