@@ -14,6 +14,9 @@ A readable single copy is never copied to a disk that crowds its stripe. An outa
 **Options.** Exchanging the start of each outage would let the grace period exclude servers that fell silent before it. That needs a new field, and the first rack of a real outage also falls silent early.
 A rack that is lost just before a real outage of its zone therefore still waits for the grace period.
 
+**Wrong guess.** The first test of the evacuation passed without the fix, because its stripe was replaced by one of another code. On a cluster too small for that,
+it showed that the first fix missed a disk that is being reconciled after a restart.
+
 **Test.** `ZoneOutageTest` and `SpreadRetentionTest.EvacuationOfWorkingDisksCrowdsNoColdStripe`.
 
 **Cost.** After an outage of less than a fifth of the dead timeout, late servers get only the dead timeout. An unreliable server keeps the cold members that fit nowhere else.

@@ -14,6 +14,9 @@ lowers the spread. That search replaces the special case of two moves. `wait-hea
 **Options.** Comparing with the spread of new stripes is not enough: one dead server of 138 lowers that, and all stripes would be merged. The limit is therefore that of the cluster with its dead and full servers.
 Keeping the newest replicas is wrong if the returning one is in the middle of the list. While every choice conflicts with the surplus of other members, the trim drops the server that registered last.
 
-**Test.** Three cases of `SpreadRetentionTest`, and two of `StripePlannerTest`. One of those replaces `MergesManyNarrowStripesOfOneServerSet`, which asserted the loss of spread.
+**Gap in the first version.** A model that checked margins in the simulator saw a move take the only valid position from a member of a cold stripe that still had three copies.
+Copies, moves and trims of such a member now keep a position in the matching of its stripe, before its standard spread.
+
+**Test.** Four cases of `SpreadRetentionTest`, and two of `StripePlannerTest`. One of those replaces `MergesManyNarrowStripesOfOneServerSet`, which asserted the loss of spread.
 
 **Cost.** After a purge in a cluster with distinct servers, narrow stripes that overlap stay separate until new chunks fill them. Their parity does not grow, but can exceed a tenth of the remaining data.

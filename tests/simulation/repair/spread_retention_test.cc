@@ -1,6 +1,9 @@
 // Purges, trims and evacuations keep the spread of stripes, and moves reach it.
 #include <map>
 
+#include "master/control/cluster_controller.h"
+#include "master/control/leader_term.h"
+#include "master/control/placement/cold_layout.h"
 #include "simulation/repair/single_copy_fixture.h"
 
 namespace rackfs {
@@ -152,6 +155,58 @@ TEST_F(SpreadRetentionTest, StripeOfThreeServersIsSpreadOverThreeRacksOfThree) {
   ExpectContent();
 }
 
+TEST_F(SpreadRetentionTest, StripeThatIsTooWideForAShrunkenClusterIsDivided) {
+  SetTopology(6, 3);
+  StartCluster(100);
+  ASSERT_TRUE(WaitForSpread());
+  for (size_t rack = 3; rack < options_.rack_count; ++rack) {
+    const std::string name = SimulatedCluster::GetRackName(rack);
+    ASSERT_TRUE(WaitUntil([&] { return Drain(name)->remaining_replicas() == 0; }));
+  }
+
+  EXPECT_TRUE(WaitForSpread());
+
+  EXPECT_LE(CountMembersOnOneHostSet(), 2);
+  ExpectContent();
+}
+
+TEST_F(SpreadRetentionTest, MovesOfMembersWithThreeCopiesKeepTheirColdPositions) {
+  SetTopology(7, 2);
+  StartCluster(8 * kDataCount);
+  CreateBackup("older");
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStatus([](const proto::ColdStatus& cold) {
+    return cold.bytes_to_reduce() > 0 && cold.bytes_to_encode() + cold.stripes_to_spread() == 0;
+  }));
+  const auto term = cluster_->FindLeader()->master->GetController()->GetTerm().value();
+  const DiskCatalog& catalog = term->GetContext().GetCatalog();
+  const auto has_positions = [&](const Stripe& stripe, ChunkId chunk_id, const DiskList& disks) {
+    ColdLayout layout(catalog, stripe);
+    return std::ranges::all_of(stripe.chunk_ids, [&](ChunkId member_id) {
+      return layout.AddMember(member_id == chunk_id ? disks
+                                                    : ListGoodDisks(term->GetContext(), member_id));
+    });
+  };
+
+  size_t harmful_count = 0;
+  for (const ChunkId chunk_id : ListChunkIds()) {
+    const Stripe& stripe = *FindColdStripe(chunk_id);
+    const DiskList disks = ListGoodDisks(term->GetContext(), chunk_id);
+    ASSERT_TRUE(has_positions(stripe, chunk_id, disks));
+    for (size_t index = 0; index < disks.size(); ++index) {
+      for (const DiskIndex destination : catalog.GetWritableDisks()) {
+        std::vector<DiskList> choices = {disks, disks};
+        choices.front()[index] = destination;
+        if (has_positions(stripe, chunk_id, choices.front())) continue;
+        ++harmful_count;
+        ASSERT_EQ(term->GetStripeSpreads().ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices),
+                  disks);
+      }
+    }
+  }
+  EXPECT_GT(harmful_count, 0U);
+}
+
 TEST_F(SpreadRetentionTest, StandardStripesCountAHostAsOneServer) {
   SetTopology(5, 4);
   ShareHosts();
@@ -174,10 +229,11 @@ TEST_F(SpreadRetentionTest, ColdStripesHaveOneMemberOnEachHostAlsoAfterARebuild)
 }
 
 TEST_F(SpreadRetentionTest, EvacuationOfWorkingDisksCrowdsNoColdStripe) {
+  SetTopology(7, 2);
   StartColdCluster();
-  // The other racks have room for 16 of the 18 members.
-  Nodes nodes = SelectNodes("chunkserver8-");
-  std::ranges::copy(SelectNodes("chunkserver9-"), std::back_inserter(nodes));
+  // The other 11 servers are too few for the 12 members, and for any code.
+  Nodes nodes = SelectNodes();
+  nodes.resize(3);
   for (int count = 0; count < 6; ++count) {
     CutPower(nodes);
     GetWorld().RunFor(8s);

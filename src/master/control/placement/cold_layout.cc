@@ -1,5 +1,6 @@
 #include "master/control/placement/cold_layout.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace rackfs {
@@ -10,6 +11,11 @@ bool ColdLayout::AddMember(std::span<const DiskIndex> candidates) {
   if (AssignDisk(members_.size() - 1, is_visited)) return true;
   members_.pop_back();
   return false;
+}
+
+bool ColdLayout::AllowsMember(std::span<const DiskIndex> candidates) const {
+  return std::ranges::any_of(candidates, [&](DiskIndex disk) { return AllowsDisk(disk); }) ||
+         ColdLayout(*this).AddMember(candidates);
 }
 
 ColdLayout::MemberIndexes ColdLayout::ListBlockingMembers(DiskIndex disk) const {

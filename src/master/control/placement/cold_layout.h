@@ -35,6 +35,8 @@ class ColdLayout {
 
   // True if another member can use `disk` while all others keep theirs.
   bool AllowsDisk(DiskIndex disk) const { return ListBlockingMembers(disk).empty(); }
+  // True if AddMember() would succeed.
+  bool AllowsMember(std::span<const DiskIndex> candidates) const;
 
  private:
   struct Member {

@@ -8,7 +8,6 @@
 #include <absl/strings/str_format.h>
 
 #include "common/replica_digest.h"
-#include "master/control/placement/cold_layout.h"
 
 namespace rackfs {
 namespace {
@@ -67,11 +66,23 @@ DiskList StripeSpreadTracker::FindConflicts(ChunkId chunk_id, const DiskList& ke
                          [&](DiskIndex disk) { return get_excess(disk) > min_excess; });
     return conflicts;
   }
-  const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
-  if (stripe == nullptr || candidates.size() < 2) return {};
-  return FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
-                             GetCapacity().GetTargetSpread(stripe->chunk_ids.size()), kept_disks,
-                             candidates);
+  if (candidates.size() < 2) return {};
+  DiskList conflicts;
+  DiskList other_disks;
+  const ColdLayout cold_layout = GetColdLayout(chunk_id);
+  const bool has_cold_position = cold_layout.AllowsMember(kept_disks);
+  for (const DiskIndex disk : candidates) {
+    (has_cold_position || cold_layout.AllowsMember({&disk, 1}) ? other_disks : conflicts)
+        .push_back(disk);
+  }
+  if (other_disks.empty()) other_disks.swap(conflicts);
+  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
+    std::ranges::copy(FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
+                                          GetCapacity().GetTargetSpread(stripe->chunk_ids.size()),
+                                          kept_disks, other_disks),
+                      std::back_inserter(conflicts));
+  }
+  return conflicts;
 }
 
 void StripeSpreadTracker::RecordCopy(ChunkId chunk_id, DiskIndex destination) {
@@ -133,11 +144,13 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
   const StripeOccupancy occupancy = stripe ? GetOccupancy(*stripe, chunk_id) : StripeOccupancy();
   const StripeSpread target =
       stripe ? GetCapacity().GetTargetSpread(stripe->chunk_ids.size()) : StripeSpread::kNone;
-  const ColdOccupancy cold_occupancy = GetColdOccupancy(chunk_id);
+  const ColdLayout cold_layout = GetColdLayout(chunk_id);
   return *std::ranges::max_element(choices, {}, [&](const DiskList& disks) {
     const StripeSpread spread =
         std::min(occupancy.RateMember(GetServerSet(context_.GetCatalog(), disks)), target);
-    if (ends_move) return std::tuple(spread, true, LogIndex{0});
+    // The single copies of a cold stripe depend on the position of each member.
+    const bool has_cold_position = cold_layout.AllowsMember(disks);
+    if (ends_move || spread == target) return std::tuple(has_cold_position, spread, LogIndex{0});
     // Other members with a surplus count on all their servers, which can make every choice appear
     // weak. The stripe had its spread before the latest return of a server.
     LogIndex latest_index = 0;
@@ -145,9 +158,7 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
       latest_index = std::max(latest_index,
                               context_.GetServers().GetServerOfDisk(disk).registration_log_index);
     }
-    const bool has_cold_position =
-        std::ranges::any_of(disks, [&](DiskIndex disk) { return cold_occupancy.AllowsDisk(disk); });
-    return std::tuple(spread, has_cold_position, spread == target ? 0 : ~latest_index);
+    return std::tuple(has_cold_position, spread, ~latest_index);
   });
 }
 
@@ -162,6 +173,20 @@ ColdOccupancy StripeSpreadTracker::GetColdOccupancy(ChunkId chunk_id) const {
   const Stripe* stripe =
       context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
   if (stripe == nullptr) return {catalog, 0, 0};
+  DiskList disks;
+  const ColdLayout layout = GetColdLayout(chunk_id, &disks);
+  for (size_t index = 0; index < layout.GetMemberCount(); ++index)
+    disks.push_back(layout.GetDisk(index));
+  ColdOccupancy occupancy(catalog, stripe->max_members_per_rack, stripe->max_members_per_zone);
+  for (const DiskIndex disk : disks) occupancy.AddDisk(disk);
+  return occupancy;
+}
+
+ColdLayout StripeSpreadTracker::GetColdLayout(ChunkId chunk_id, DiskList* excess_disks) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  if (stripe == nullptr) return {catalog, SIZE_MAX, 0};
   std::vector<DiskList> members;
   for (const ChunkId member_id : stripe->chunk_ids) {
     if (member_id == chunk_id) continue;
@@ -182,15 +207,11 @@ ColdOccupancy StripeSpreadTracker::GetColdOccupancy(ChunkId chunk_id) const {
   // A member with several replicas counts with one, which leaves room for the others.
   std::ranges::sort(members, {},
                     [](const DiskList& disks) { return std::pair(disks.size(), disks.front()); });
-  ColdOccupancy occupancy(catalog, stripe->max_members_per_rack, stripe->max_members_per_zone);
   ColdLayout layout(catalog, *stripe);
   for (const DiskList& disks : members) {
-    if (!layout.AddMember(disks)) occupancy.AddDisk(disks.front());
+    if (!layout.AddMember(disks) && excess_disks != nullptr) excess_disks->push_back(disks.front());
   }
-  for (size_t index = 0; index < layout.GetMemberCount(); ++index) {
-    occupancy.AddDisk(layout.GetDisk(index));
-  }
-  return occupancy;
+  return layout;
 }
 
 const SpreadCapacity& StripeSpreadTracker::GetCapacity() const {
@@ -227,10 +248,10 @@ StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId 
 
 bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks,
                                       DiskIndex destination) const {
-  const ColdOccupancy cold_occupancy = GetColdOccupancy(chunk_id);
-  const auto is_allowed = [&](DiskIndex disk) { return cold_occupancy.AllowsDisk(disk); };
-  if (IsColdCopy(chunk_id, kept_disks)) return is_allowed(destination);
-  if (!is_allowed(destination) && std::ranges::none_of(kept_disks, is_allowed)) return false;
+  if (IsColdCopy(chunk_id, kept_disks)) return GetColdOccupancy(chunk_id).AllowsDisk(destination);
+  DiskList disks = kept_disks;
+  disks.push_back(destination);
+  if (!GetColdLayout(chunk_id).AllowsMember(disks)) return false;
   const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   return stripe == nullptr || GetOccupancy(*stripe, chunk_id)

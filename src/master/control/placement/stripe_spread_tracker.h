@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include "master/control/leader_context.h"
+#include "master/control/placement/cold_layout.h"
 #include "master/control/placement/cold_occupancy.h"
 #include "master/control/placement/stripe_spread.h"
 #include "master/control/repair/destination_advisor.h"
@@ -49,6 +50,9 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   // The disks of the other members of the chunk's cold stripe, including the destinations of their
   // copies. Empty if it has no such stripe.
   ColdOccupancy GetColdOccupancy(ChunkId chunk_id) const;
+  // The same for a chunk with several replicas, one of which needs a position. Appends a disk of
+  // each member without a position to `excess_disks`, unless that is null.
+  ColdLayout GetColdLayout(ChunkId chunk_id, DiskList* excess_disks = nullptr) const;
 
   // True if a copy beside `kept_disks` on `destination` has the target spread of the chunk's
   // stripe, or the chunk has no stripe.

@@ -60,7 +60,7 @@ bool StripeSpreader::MoveToUnusedServer(const Stripe& stripe) {
     const DiskList disks = ListDisks(chunk_id);
     for (const DiskIndex source : disks) {
       if (!is_used(source)) continue;
-      for (const DiskIndex destination : ListDestinations(disks, source)) {
+      for (const DiskIndex destination : ListDestinations(chunk_id, disks, source)) {
         if (is_used(destination)) continue;
         tracker_.RequestMove(chunk_id, {source, destination});
         return true;
@@ -91,7 +91,7 @@ bool StripeSpreader::MoveToOtherServerSet(const Stripe& stripe, size_t max_membe
     std::optional<ReplicaMove> move;
     size_t min_count = max_member_count;
     for (const DiskIndex source : disks) {
-      for (const DiskIndex destination : ListDestinations(disks, source)) {
+      for (const DiskIndex destination : ListDestinations(chunk_id, disks, source)) {
         DiskList moved_disks = disks;
         std::ranges::replace(moved_disks, source, destination);
         const ServerSet servers = GetServerSet(catalog, moved_disks);
@@ -110,12 +110,18 @@ bool StripeSpreader::MoveToOtherServerSet(const Stripe& stripe, size_t max_membe
   return false;
 }
 
-DiskList StripeSpreader::ListDestinations(const DiskList& disks, DiskIndex source) const {
+DiskList StripeSpreader::ListDestinations(ChunkId chunk_id, const DiskList& disks,
+                                          DiskIndex source) const {
   DiskList kept_disks = disks;
   kept_disks.erase(std::ranges::find(kept_disks, source));
+  const ColdLayout layout = spreads_.GetColdLayout(chunk_id);
+  const bool needs_position = !layout.AllowsMember(kept_disks) && layout.AllowsMember(disks);
   DiskList destinations;
   for (const DiskIndex disk : placement_.FindSubstituteCandidates(kept_disks)) {
-    if (context_.GetCatalog().KeepsZones(kept_disks, source, disk)) destinations.push_back(disk);
+    if (context_.GetCatalog().KeepsZones(kept_disks, source, disk) &&
+        (!needs_position || layout.AllowsMember({&disk, 1}))) {
+      destinations.push_back(disk);
+    }
   }
   return destinations;
 }

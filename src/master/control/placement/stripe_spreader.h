@@ -31,8 +31,8 @@ class StripeSpreader {
   bool MoveToOtherServerSet(const Stripe& stripe, size_t max_member_count);
 
   // Returns the disks to which the replica on `source` can move and keep the racks and zones of
-  // `disks`.
-  DiskList ListDestinations(const DiskList& disks, DiskIndex source) const;
+  // `disks`, and the chunk's position in its cold stripe.
+  DiskList ListDestinations(ChunkId chunk_id, const DiskList& disks, DiskIndex source) const;
   DiskList ListDisks(ChunkId chunk_id) const;
 
   LeaderContext& context_;

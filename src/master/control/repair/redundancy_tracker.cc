@@ -323,7 +323,13 @@ void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRe
   }
   // A replica that can be read is worth more than a copy that crowds its stripe, also if its disk
   // is evacuated.
-  if (ListGoodDisks(context_, chunk_id).empty()) return;
+  if (std::ranges::none_of(context_.GetChunks().GetReplicas(chunk_id), [&](Replica replica) {
+        const DiskView& view = context_.GetCatalog().GetDisk(replica.disk_index);
+        return replica.state == ReplicaState::kGood &&
+               (view.condition == DiskCondition::kHealthy || view.is_reconciling);
+      })) {
+    return;
+  }
   if (vacated_disks_.empty()) {
     placement_time_ = context_.GetTime() + kPlacementInterval +
                       kPlacementIntervalPerChunk * queue_.GetChunkCount();
