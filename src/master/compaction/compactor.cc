@@ -1,6 +1,7 @@
 #include "master/compaction/compactor.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -11,6 +12,7 @@
 #include "master/control/placement/reserve_placement.h"
 #include "master/control/placement/writable_space.h"
 #include "metadata/cluster/redundancy_policy.h"
+#include "metadata/tables.h"
 
 namespace rackfs {
 namespace {
@@ -84,9 +86,17 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   CompactionOrder order(context.GetChunks());
   // If only the reserve is available, a batch and its headers must fit in half of it.
   const uint64_t max_job_bytes = FindReservePlacement(context.GetCatalog()).max_chunk_bytes;
-  Batch batch = {.max_bytes =
-                     std::min({settings_.chunk_bytes, max_job_bytes / 5 * 4 / batch_divisor_,
-                               ComputeCopyLimit(context)})};
+  const Batch empty_batch = {
+      .max_bytes = std::min({settings_.chunk_bytes, max_job_bytes / 5 * 4 / batch_divisor_,
+                             ComputeCopyLimit(context)})};
+  // A chunk is charged to one team.
+  std::map<TeamId, Batch> batches;
+  const auto select_batch = [&](const CompactionRange& range) -> Batch& {
+    const metadata::InodeTable& inodes = log_.GetState().GetTables().inodes;
+    const std::optional<metadata::InodeSlot> slot = inodes.FindInode(range.file_id);
+    const TeamId team_id = slot ? inodes.LocateInode(*slot).team_id : kAdministratorTeamId;
+    return batches.try_emplace(team_id, empty_batch).first->second;
+  };
   int64_t slice_count = 0;
   for (; !planner.IsFinished() && co_await context.EndSlice(); ++slice_count) {
     for (CompactionRange& range : planner.PlanSlice()) {
@@ -98,6 +108,7 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
       }
       if (needs_chunk_order && order.AddRange(range)) continue;
       if (!IsClusterFull(context.GetCatalog())) {
+        Batch& batch = select_batch(range);
         co_await AddToBatch(term, batch, std::move(range));
       }
     }
@@ -105,8 +116,11 @@ Task<int64_t> Compactor::RunPass(LeaderTerm& term) {
   std::vector<CompactionRange> ordered_ranges;
   if (context.IsActive())
     ordered_ranges = order.TakeRanges(std::min(settings_.chunk_bytes, max_job_bytes));
-  for (CompactionRange& range : ordered_ranges) co_await AddToBatch(term, batch, std::move(range));
-  co_await StartJob(term, std::move(batch));
+  for (CompactionRange& range : ordered_ranges) {
+    Batch& batch = select_batch(range);
+    co_await AddToBatch(term, batch, std::move(range));
+  }
+  for (auto& [team_id, batch] : batches) co_await StartJob(term, std::move(batch));
   co_await jobs_.Join();
   // The leader does not know how much of its reserve a disk has left.
   if (!is_out_of_space_) {

@@ -116,6 +116,8 @@ class ClusterState {
 
   // Adds both kinds of hold for a chunk that compaction has copied from.
   void HoldChunkForBackup(ChunkId chunk_id);
+  // Charges a chunk that compaction has written to the team whose files it holds.
+  void SetChunkOwner(ChunkId chunk_id, TeamId owner) { chunks_.SetOwner(chunk_id, owner); }
 
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }

@@ -220,6 +220,11 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
   for (const Extent& extent : old_extents) {
     if (!extent.IsHole()) tables_.cluster.HoldChunkForBackup(extent.GetChunkId());
   }
+  if (tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
+    for (const proto::ChunkSummary& chunk : request.chunks()) {
+      tables_.cluster.SetChunkOwner(chunk.chunk_id(), file.team_id);
+    }
+  }
   tree_.ChangeExtents(file.slot, [&](ExtentList& list) {
     tables_.extents.WriteExtents(list, compact.offset(), extents);
   });

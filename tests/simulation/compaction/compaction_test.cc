@@ -97,6 +97,30 @@ class CompactionTest : public ControlTest {
   std::map<std::string, std::string> contents_;
 };
 
+TEST_F(CompactionTest, ChargesEachTeamForTheChunkOfItsFiles) {
+  StartCluster(1);
+  SetCompactionRate(0);
+  std::map<std::string, TeamId> team_ids;
+  for (const std::string team : {"first", "second"}) {
+    const std::string path = "/" + team + "/file";
+    team_ids[path] = client_.RunTask(client_.core->CreateTeam(team)).value().team_id;
+    ASSERT_OK(client_.RunTask(client_.core->WriteFile({.path = path}, GenerateBytes(kMiB))));
+    ASSERT_OK(client_.RunTask(client_.core->Truncate(path, kSmallFileBytes)));
+  }
+
+  SetCompactionRate(0.1);
+  GetWorld().RunFor(5min);
+
+  for (const auto& [path, team_id] : team_ids) {
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile(path)).value();
+    const ChunkTable& chunks =
+        cluster_->FindLeader()->master->GetState()->GetClusterState().GetChunks();
+    EXPECT_EQ(chunks.GetOwner(layout.extents.front().chunk_id), team_id);
+    EXPECT_EQ(chunks.GetOverhead(team_id).chunk_count, 1);
+    EXPECT_EQ(chunks.GetOverhead(team_id).unreferenced_bytes, 0);
+  }
+}
+
 TEST_F(CompactionTest, MergesRecordsWithoutChangingTheFileOrDisturbingAnOpenReader) {
   StartCluster(1);
   AppendRecords(kRecordCount);
