@@ -212,8 +212,9 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_al
   for (auto& [team_id, team] : teams) {
     if (!co_await pacer.EndStep()) co_return;
     if (team.is_blocked) continue;
-    ColdPlanner::Remainder remainder =
-        team.planner.TakeRemainder(/*allows_regrouping=*/!term_.GetWritableSpace().is_nearly_full);
+    const WritableSpace space = term_.GetWritableSpace();
+    ColdPlanner::Remainder remainder = team.planner.TakeRemainder(
+        space.is_nearly_full ? 0 : space.byte_count / kWritableSpaceDivisor);
     remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
     for (ColdPlanner::Regrouping& regrouping : remainder.regroupings) {
       if (!context_.IsActive()) co_return;

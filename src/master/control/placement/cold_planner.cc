@@ -69,7 +69,7 @@ std::optional<ColdPlan> ColdPlanner::AddChunk(const ColdPlan::Member& member) {
   return plan;
 }
 
-ColdPlanner::Remainder ColdPlanner::TakeRemainder(bool allows_regrouping) {
+ColdPlanner::Remainder ColdPlanner::TakeRemainder(uint64_t max_regrouped_bytes) {
   Remainder remainder;
   for (std::span<const ColdPlan> rest = unfit_plans_; !rest.empty();) {
     const auto plans = rest.first(std::min(rest.size(), kMaxRegroupedStripeCount));
@@ -82,13 +82,11 @@ ColdPlanner::Remainder ColdPlanner::TakeRemainder(bool allows_regrouping) {
   for (Group& group : std::exchange(groups_, {})) {
     if (!group.layout) {
       leftovers.insert(leftovers.end(), group.plan.members.begin(), group.plan.members.end());
-    } else if (allows_regrouping) {
+    } else {
       sparse_groups.push_back(std::move(group));
-    } else if (group.is_required) {
-      remainder.plans.push_back(std::move(group.plan));
     }
   }
-  PlanSparseStripes(std::move(sparse_groups), remainder);
+  PlanSparseStripes(std::move(sparse_groups), max_regrouped_bytes, remainder);
   PlanLeftovers(std::move(leftovers), remainder);
   return remainder;
 }
@@ -106,7 +104,8 @@ bool ColdPlanner::SavesSpace(std::span<const ColdPlan::Member> members) const {
 
 // The single copies of two stripes almost never fit into one, so the emptiest are dissolved. No
 // member returns to the standard class, because it would then survive fewer failures.
-void ColdPlanner::PlanSparseStripes(std::vector<Group> groups, Remainder& remainder) const {
+void ColdPlanner::PlanSparseStripes(std::vector<Group> groups, uint64_t max_regrouped_bytes,
+                                    Remainder& remainder) const {
   std::ranges::sort(groups, {}, [](const Group& group) {
     return std::pair(group.plan.members.size(), group.plan.replaced_stripe_id);
   });
@@ -129,7 +128,8 @@ void ColdPlanner::PlanSparseStripes(std::vector<Group> groups, Remainder& remain
     const size_t dissolved_count =
         batch.size() - (member_count + code_.data_count - 1) / code_.data_count;
     // Only a vacancy starts a regrouping, so replacements end when deletions do.
-    if (dissolved_count == 0 || std::ranges::none_of(batch, &Group::is_required)) {
+    if (dissolved_count == 0 || member_count * length > max_regrouped_bytes ||
+        std::ranges::none_of(batch, &Group::is_required)) {
       for (Group& group : batch) {
         if (group.is_required) remainder.plans.push_back(std::move(group.plan));
       }

@@ -60,8 +60,9 @@ class ColdPlanner {
   // `member` has three copies. Returns a plan if that has become full.
   std::optional<ColdPlan> AddChunk(const ColdPlan::Member& member);
 
-  // Removes all incomplete groups. Without `allows_regrouping`, sparse stripes are only narrowed.
-  Remainder TakeRemainder(bool allows_regrouping = true);
+  // Removes all incomplete groups. Sparse stripes are only narrowed if a regrouping of them would
+  // exceed `max_regrouped_bytes`.
+  Remainder TakeRemainder(uint64_t max_regrouped_bytes = UINT64_MAX);
 
  private:
   struct Group {
@@ -75,7 +76,8 @@ class ColdPlanner {
 
   static void AddToGroup(const ColdPlan::Member& member, Group& group);
   bool SavesSpace(std::span<const ColdPlan::Member> members) const;
-  void PlanSparseStripes(std::vector<Group> groups, Remainder& remainder) const;
+  void PlanSparseStripes(std::vector<Group> groups, uint64_t max_regrouped_bytes,
+                         Remainder& remainder) const;
   // Distributes the members of `dissolved_plans` over `groups`, and over further ones if necessary.
   Regrouping PlanRegrouping(std::span<const ColdPlan> dissolved_plans,
                             std::vector<Group> groups) const;

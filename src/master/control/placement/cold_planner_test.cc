@@ -101,7 +101,7 @@ TEST_F(ColdPlannerTest, OnlyAVacancyStartsARegrouping) {
 TEST_F(ColdPlannerTest, NarrowsEveryStripeWithoutSpaceForCopies) {
   AddSparseStripe(1, 8);
   AddSparseStripe(2, 2);
-  const ColdPlanner::Remainder remainder = planner_.TakeRemainder(/*allows_regrouping=*/false);
+  const ColdPlanner::Remainder remainder = planner_.TakeRemainder(/*max_regrouped_bytes=*/999);
   EXPECT_THAT(remainder.regroupings, IsEmpty());
   EXPECT_THAT(remainder.plans, SizeIs(2));
 }
