@@ -50,8 +50,11 @@ Task<> StripeEncoder::RunPasses() {
       continue;
     }
     const TimePoint now = context_.GetTime();
+    // The interval lets new chunks fill their stripes, so replacements alone need not wait for it.
+    const Duration interval =
+        settings_.parity_interval / (creates_stripes_ ? 1 : kPassesPerInterval);
     if (std::exchange(term_.GetEncodingState().is_pass_requested, false) ||
-        now - complete_pass_time >= settings_.parity_interval) {
+        now - complete_pass_time >= interval) {
       complete_pass_time = now;
       co_await RunCompletePass();
     } else {

@@ -221,7 +221,7 @@ def test_recovered_masters_decode_the_stripes_of_their_state(cluster):
 
 
 @pytest.mark.root
-def test_purge_frees_the_members_of_stripes_on_a_nearly_full_cluster(cluster, create_file_system):
+def test_only_a_full_cluster_removes_a_stripe_to_free_its_members(cluster, create_file_system):
     file_systems = [create_file_system(cluster.directory / f"rack{number}", 128 * MIB)
                     for number in range(1, 9)]
     cluster.start_nodes("--racks=8", "--chunkservers-per-rack=1", "--masters=3",
@@ -238,13 +238,18 @@ def test_purge_frees_the_members_of_stripes_on_a_nearly_full_cluster(cluster, cr
         return sum(len(list(file_system.mount_point.glob(f"**/replicas/{extent['chunk_id']}*")))
                    for file_system in file_systems)
 
+    def fill_disks(name, free_bytes):
+        for file_system in file_systems:
+            with open(file_system.mount_point / name, "wb") as filler:
+                os.posix_fallocate(filler.fileno(), 0,
+                                   shutil.disk_usage(file_system.mount_point).free - free_bytes)
+
     cluster.run_command("rm", "--purge", "/file0")
-    time.sleep(3)
+    # A disk accepts new chunks while 4% of it are free.
+    fill_disks("nearly_full", 8 * MIB)
+    time.sleep(6)
     assert count_replicas() == 3
-    for file_system in file_systems:
-        with open(file_system.mount_point / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0,
-                               shutil.disk_usage(file_system.mount_point).free - 6 * MIB)
+    fill_disks("full", 3 * MIB)
 
     wait_until(lambda: count_replicas() == 0, 10)
     del contents["/file0"]
