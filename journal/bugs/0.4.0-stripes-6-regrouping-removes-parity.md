@@ -12,4 +12,4 @@
 
 **Test.** `StripeReleaseTest.LastFileOfAColdStripeStaysCold`, `RegroupingDividesAStripeWithoutAGap`, `FailoverDuringARegroupingKeepsTheOldStripes`, `NamingOfZonesDividesStripesWithoutAGap` and `ReturnToTheStandardClassHasNoGapAndDoesNotWaitForTheInterval` failed before the fix.
 
-**Cost.** Narrow stripes take up to seven times their data. At level 4, a failover between the consecutive commits of a regrouping still leaves a gap.
+**Cost.** Narrow stripes take up to seven times their data. Level 4 has no atomic commit, so it narrows sparse stripes instead of merging them. It still divides a stripe that no longer fits the code, and a failure between those commits leaves a gap.

@@ -213,8 +213,11 @@ Task<> ColdEncoder::PlanRemainders(Teams& teams, ColdCode code, bool has_seen_al
     if (!co_await pacer.EndStep()) co_return;
     if (team.is_blocked) continue;
     const WritableSpace space = term_.GetWritableSpace();
+    // Below feature level 5, the log could refuse the second commit of a regrouping.
+    const bool allows_regrouping =
+        !space.is_nearly_full && context_.GetState().HasFeatureLevel(kFeatureLevel5);
     ColdPlanner::Remainder remainder = team.planner.TakeRemainder(
-        space.is_nearly_full ? 0 : space.byte_count / kWritableSpaceDivisor);
+        allows_regrouping ? space.byte_count / kWritableSpaceDivisor : 0);
     remainder_chunk_ids.insert(remainder.chunk_ids.begin(), remainder.chunk_ids.end());
     for (ColdPlanner::Regrouping& regrouping : remainder.regroupings) {
       if (!context_.IsActive()) co_return;

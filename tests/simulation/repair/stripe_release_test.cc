@@ -136,7 +136,8 @@ TEST_P(StripeReleaseTest, RegroupingDividesAStripeWithoutAGap) {
   for (int index = 0; index < 36; index += 3) PurgeFile(index);
   EXPECT_TRUE(KeepsStripes(2min, /*requires_cold=*/true));
   ASSERT_TRUE(WaitForConversion());
-  EXPECT_LE(FetchStatus().cold().overhead_bytes(), 18 * kMiB);
+  // Without an atomic commit, each stripe is only narrowed.
+  EXPECT_EQ(FetchStatus().cold().stripes(), GetParam() < kFeatureLevel5 ? 3U : 2U);
   ExpectFiles();
 }
 
