@@ -49,6 +49,29 @@ TEST_F(LockRevocationTest, RetryAfterTheTimeoutRevokesTheSameLock) {
   EXPECT_TRUE(TryLocking(writer_, LockMode::kExclusive));
 }
 
+TEST_F(LockRevocationTest, FenceAppliesToAFileThatIsNamedByItsPath) {
+  ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kWrite)));
+  FileReference file = kPath;
+  file.lock_session_id =
+      reader_.RunTask(reader_.core->SetLock(file, {.mode = LockMode::kExclusive}, {}))->session_id;
+  const auto apply_changes = [&]() -> std::vector<absl::Status> {
+    ClientCore& core = *reader_.core;
+    return {reader_.RunTask(core.WriteAt(file, 0, Buffer::CopyFrom("1"))).status(),
+            reader_.RunTask(core.AppendRecord(file, Buffer::CopyFrom("2"))).status(),
+            reader_.RunTask(core.Truncate(file, 1)).status(),
+            reader_.RunTask(core.UpdateFile(file, {.modification_time_unix_ns = 1})).status()};
+  };
+  for (const absl::Status& status : apply_changes()) EXPECT_OK(status);
+
+  ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kRead)));
+  EXPECT_FALSE(TryLocking(writer_, LockMode::kExclusive));
+  world_.RunFor(kWriterTimeout);
+  ASSERT_TRUE(TryLocking(writer_, LockMode::kExclusive));
+  ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kWrite)));
+
+  for (const absl::Status& status : apply_changes()) EXPECT_TRUE(absl::IsAborted(status)) << status;
+}
+
 TEST_F(LockRevocationTest, SharedLockRevokesTheExclusiveLockOfAFormerWriter) {
   ASSERT_OK(RunTask(core_.SetGrant("writer", "reader", AccessLevel::kWrite)));
   ASSERT_TRUE(TryLocking(reader_, LockMode::kExclusive));

@@ -15,6 +15,14 @@ constexpr Duration kInitialKeepAliveInterval = 250ms;
 
 constexpr Duration kDiscardRetryDelay = 1s;
 
+// Returns the file that `request` changes or locks, or null.
+proto::FileReference* FindChangedFile(proto::MutationRequest& request) {
+  if (request.commit().has_file()) return request.mutable_commit()->mutable_file();
+  if (request.has_truncate()) return request.mutable_truncate()->mutable_file();
+  if (request.has_update_file()) return request.mutable_update_file()->mutable_file();
+  return request.has_set_lock() ? request.mutable_set_lock()->mutable_file() : nullptr;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyMutation(
@@ -28,6 +36,16 @@ Task<absl::StatusOr<proto::MutationResponse>> ClientSession::ApplyWithRetries(
     proto::MutationRequest request, MasterCallOptions options) {
   const TimePoint deadline = options.deadline.value_or(runtime_.GetTime() + timeout_);
   options.deadline = deadline;
+  // The masters check the session of a lock only for a file that is named by its id.
+  if (proto::FileReference* file = FindChangedFile(request);
+      file != nullptr && file->lock_session_id() != 0 && file->file_id() == 0) {
+    proto::QueryRequest query;
+    query.mutable_get_file_info()->mutable_file()->set_path(file->path());
+    const MasterCallOptions query_options = {.is_continuation = true, .deadline = deadline};
+    CO_ASSIGN_OR_RETURN(const auto lookup,
+                        co_await masters_.SendQuery(std::move(query), query_options));
+    file->set_file_id(lookup.file().file_id());
+  }
   Backoff backoff;
   while (true) {
     if (session_id_ == 0 || is_closed_) CO_RETURN_IF_ERROR(co_await EnsureOpen(options));
