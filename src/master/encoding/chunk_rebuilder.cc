@@ -182,7 +182,8 @@ Task<bool> ChunkRebuilder::WaitForRate(Candidate candidate) {
   std::optional<RepairTask> task = PlanTask(candidate);
   if (!task) co_return false;
   const absl::StatusOr<uint64_t> rate = co_await term_.GetRateQueue().ReserveRate(
-      task->resources, std::bind_front(&ChunkRebuilder::GetRebuildFraction, this));
+      task->resources, std::bind_front(&ChunkRebuilder::GetRebuildFraction, this), /*max_share=*/1,
+      candidate.is_urgent);
   if (rate.ok()) StartTask(candidate, *std::move(task), *rate);
   co_return rate.ok();
 }

@@ -86,6 +86,33 @@ TEST_F(AbsentMemberTest, UrgentRebuildDoesNotWaitForUnreachableHolders) {
                     options_.chunkserver.stall_timeout));
 }
 
+TEST_F(AbsentMemberTest, UrgentRebuildGetsMostOfTheRateBesideQueuedCopies) {
+  options_.rack_count = 5;
+  options_.chunkservers_per_rack = 2;
+  options_.master.control.mass_silence_fraction = 1;
+  UseSlowLinks();
+  StartCluster(120);
+  ASSERT_TRUE(WaitForParity());
+  SetRepairRate(0);
+  const Nodes nodes = ListHolders(ListChunkIds().front());
+  CutPower({nodes[0], nodes[1]});
+  GetWorld().RunFor(20s);
+  SetRepairRate(0.25);
+  CutPower({nodes[2]});
+
+  uint64_t min_rate = UINT64_MAX;
+  ASSERT_TRUE(WaitUntil([&] {
+    for (const auto& [task_id, task] : GetState().GetRepairTasks()) {
+      if (std::cmp_greater(task.source_disk_ids_size(), kReplicaCount))
+        min_rate = std::min(min_rate, task.bytes_per_second());
+    }
+    return min_rate != UINT64_MAX;
+  }));
+
+  // Half of a quarter of the background cap.
+  EXPECT_GT(min_rate, options_.bandwidth.host_bandwidth / 32);
+}
+
 TEST_F(AbsentMemberTest, RebuildLeavesDestinationsThatCannotReachTheirPeers) {
   StartColdCluster();
   // Only these servers keep the limits of the stripe.

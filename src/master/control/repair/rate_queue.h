@@ -22,9 +22,10 @@ class RateQueue {
   RateQueue(LeaderContext& context, BandwidthBudget& budget) : context_(context), budget_(budget) {}
 
   // Returns a rate that the caller releases with BandwidthBudget::ReleaseRate(). Also fails at the
-  // end of the term. The rate is at most `max_share` of what the narrowest resource allows.
+  // end of the term. The rate is at most `max_share` of what the narrowest resource allows, and
+  // at least about a third of that or, if `is_urgent`, two thirds.
   Task<absl::StatusOr<uint64_t>> ReserveRate(ResourceList resources, FractionSource get_fraction,
-                                             double max_share = 1);
+                                             double max_share = 1, bool is_urgent = false);
 
  private:
   LeaderContext& context_;
