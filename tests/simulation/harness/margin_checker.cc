@@ -232,7 +232,7 @@ void MarginChecker::SampleDisks(const ServerTable& servers) {
       RACKFS_CHECK(bit_index < 64);
       sample.domains[kind] = DomainMask{1} << bit_index;
     }
-    if (!servers.IsDiskAvailable(index)) continue;
+    sample.is_available = servers.IsDiskAvailable(index);
     for (const std::string& path : sample.disk->ListFiles()) {
       absl::string_view name = path;
       ChunkId chunk_id = 0;
@@ -247,9 +247,11 @@ void MarginChecker::SampleDisks(const ServerTable& servers) {
 bool MarginChecker::IsAbsent(ChunkId chunk_id, DiskIndex disk, FaultScope scope) const {
   const DiskSample& sample = disk_samples_[disk];
   const FaultTimes& times = fault_times_.at(sample.disk);
+  if (!sample.is_available) return true;
+  // The masters learn of a destroyed file only when it is read.
+  if (scope == FaultScope::kDetectable) return times.detection_time <= idle_time_;
   if (!sample.stored_chunk_ids.contains(chunk_id)) return true;
   if (scope == FaultScope::kCurrent) return times.is_unusable;
-  if (scope == FaultScope::kDetectable) return times.detection_time <= idle_time_;
   return times.last_fault_time + kRecoveryAllowance >= idle_time_;
 }
 

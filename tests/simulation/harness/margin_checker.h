@@ -50,6 +50,7 @@ class MarginChecker {
     const ServerNode* node = nullptr;
     const SimulatedDisk* disk = nullptr;
     std::array<DomainMask, kDomainKindCount> domains = {};
+    bool is_available = false;
     std::set<ChunkId> stored_chunk_ids;
   };
 
