@@ -17,7 +17,7 @@ constexpr uint32_t kMaxAttemptCount = 10;
 SealConfirmer::SealConfirmer(LeaderContext& context, ReplicaChecker& checker)
     : context_(context),
       checker_(checker),
-      queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return SealBatch(disk); }) {
+      queue_(context, kMaxConcurrentBatches, [this](DiskIndex disk) { return ServeDisk(disk); }) {
   context_.Spawn(ExamineInheritedChunks());
   context_.Spawn(LogConfirmations());
 }
@@ -41,6 +41,17 @@ Task<> SealConfirmer::ExamineInheritedChunks() {
     ExamineChunk(cursor = *next);
     if (count % kMaxBatchSize == 0) co_await context_.EndSlice();
   }
+}
+
+Task<absl::Status> SealConfirmer::ServeDisk(DiskIndex disk) {
+  const absl::Status status = co_await SealBatch(disk);
+  if (status.ok()) co_return status;
+  for (const auto& [chunk_id, attempt_count] : AttemptCounts(waiting_replicas_[disk])) {
+    if (!context_.GetChunks().FindReplica(chunk_id, disk)) CompleteReplica(disk, chunk_id);
+  }
+  if (!waiting_replicas_[disk].empty()) co_return status;
+  waiting_replicas_.erase(disk);
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> SealConfirmer::SealBatch(DiskIndex disk) {

@@ -13,7 +13,8 @@ namespace rackfs {
 // Has every replica of a newly sealed chunk confirm its length and CRC, in one batch per disk.
 //
 // It does not wait for a dead disk: such a disk counts again only after a reconciliation, which
-// seals its unsealed replicas. Repair does not wait for the confirmation.
+// seals its unsealed replicas. Nor does it wait for a trimmed replica, whose disk may never answer.
+// Repair does not wait for the confirmation, but encoding does.
 class SealConfirmer {
  public:
   SealConfirmer(LeaderContext& context, ReplicaChecker& checker);
@@ -26,6 +27,8 @@ class SealConfirmer {
   using AttemptCounts = absl::btree_map<ChunkId, uint32_t>;
 
   Task<> ExamineInheritedChunks();
+  // After a failed batch, ends the waits for the replicas that the disk no longer lists.
+  Task<absl::Status> ServeDisk(DiskIndex disk);
   Task<absl::Status> SealBatch(DiskIndex disk);
   void CompleteReplica(DiskIndex disk, ChunkId chunk_id);
   Task<> LogConfirmations();
