@@ -74,8 +74,8 @@ def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_repair_of_four_chunks_for_each_server_meets_the_bound(measure_scenario):
-    miss_count = measure_scenario("RepairOfFourChunksForEachServer", "miss_count")
+def test_repair_of_small_chunks_meets_the_bound(measure_scenario):
+    miss_count = measure_scenario("RepairOfSmallChunks", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
 
 

@@ -15,8 +15,10 @@ namespace rackfs {
 namespace {
 
 // The least rate of a copy, as a fraction of the capacity of its narrowest resource. It bounds the
-// time for which a chunk that is lost later waits for the plan.
-constexpr double kMinRateFraction = 1.0 / 6;
+// time for which a chunk that is lost later waits for the plan. Without a plan, each round of
+// copies takes about 15% longer than its bytes need, and the last is nearly idle. The 25% that the
+// time bound allows cover both only from about twelve rounds on.
+constexpr double kMinRateFraction = 1.0 / 12;
 
 // A slower copy fetches pieces so small that their overhead costs more than the plan gains.
 constexpr double kMinBytesPerSecond = 160 * kKiB;

@@ -384,6 +384,19 @@ TEST(ShortRepairTest, MeetsTheBoundWithOneOrTwoLostChunksForEachServer) {
   }
 }
 
+TEST(ShortRepairTest, MeetsTheBoundWithThreeToFiveLostChunksForEachServer) {
+  ClusterModel::Options options = {
+      .rack_sizes = std::vector<size_t>(10, 10),
+      .bandwidths = {.host_bandwidth = 25'000'000, .disk_bandwidth = 31'500'000}};
+  for (options.seed = 1; options.seed <= 50; ++options.seed) {
+    const ClusterModel::RepairResult result =
+        ClusterModel(options).RepairLostRack(1200, 1, 256 * kMiB);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_LT(result.peak_utilization, kBackgroundBandwidthFraction);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.min_seconds);
+  }
+}
+
 struct RackLoss {
   const char* name;
   ClusterModel::Options options;
