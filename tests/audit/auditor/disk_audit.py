@@ -97,7 +97,14 @@ def record_disk_audit(environment, cluster, administrator, history):
     with ThreadPoolExecutor(8) as pool:
         layouts = list(pool.map(locate_extents, [read["path"] for read in reads]))
     administrator.take_backup()
-    status = json.loads(run_setup_command(environment, "status", "--json"))
+    status = {}
+
+    def fetch_checked_status():
+        status.update(json.loads(run_setup_command(environment, "status", "--json")))
+        return status["parity"]["tolerated_server_failures"] is not None
+
+    if not wait_until(fetch_checked_status, 60):
+        raise RuntimeError("the leader has not checked the tolerated failures within 60 s")
     record_degraded_reports(environment, cluster, history)
     cluster.cut_power(cluster.racks)
     replicas = {}

@@ -238,7 +238,7 @@ class FaultInjector:
             return
         chunks = self._locate_chunks("archive/standard", replica_count=3)
         status = get_status(self._environment)
-        if chunks and status and status["parity"]["tolerated_server_failures"] >= 3:
+        if chunks and status and (status["parity"]["tolerated_server_failures"] or 0) >= 3:
             holders = self._choose_holders(self._cluster.nodes, [self._random.choice(chunks)], 3)
             self._destroy_replicas("holder_destruction", holders, chunks)
 
