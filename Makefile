@@ -22,11 +22,12 @@ PYTEST := env --default-signal=INT RACKFS_BINARY=$(abspath $(BUILD_DIRECTORY))/r
   /usr/bin/python3 -m pytest
 PARALLEL_PYTEST := $(PYTEST) $(PYTEST_PATHS) --numprocesses $(PYTEST_WORKERS)
 CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
+KNOWN_BUG_SCRIPTS := tests/known_bugs/test_known_bugs.py
 UNTIMED_MARKERS := not large and not timed and not upgrade and not known_bug
 
 .PHONY: all configure generate-headers build-tests build-releases test test-unit test-quick test-long \
   test-simulations test-schedules test-programs test-browser test-untimed test-python test-timed \
-  test-large test-upgrade test-known-bugs package test-package lint demo clean
+  test-large test-upgrade test-known-bugs test-known-bug-scripts package test-package lint demo clean
 
 all: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target rackfs
@@ -90,7 +91,14 @@ test-upgrade: all $(RELEASE_BINARIES)
 test-known-bugs: build-tests $(RELEASE_BINARIES)
 	@scripts/install_dependencies.sh testbed known-bugs
 	RACKFS_RELEASE_DIRECTORY=$(abspath $(RELEASE_DIRECTORY)) \
-	  $(PYTEST) tests/known_bugs -m known_bug --numprocesses $$(( ($(JOBS) + 1) / 2 ))
+	  $(PYTEST) tests/known_bugs --ignore $(KNOWN_BUG_SCRIPTS) -m known_bug \
+	  --numprocesses $$(( ($(JOBS) + 1) / 2 ))
+
+# Some of these start hundreds of processes or fill the cores, so they need an otherwise idle machine.
+test-known-bug-scripts: build-tests $(RELEASE_BINARIES)
+	@scripts/install_dependencies.sh testbed known-bugs
+	RACKFS_RELEASE_DIRECTORY=$(abspath $(RELEASE_DIRECTORY)) \
+	  $(PYTEST) $(KNOWN_BUG_SCRIPTS) --numprocesses $(PYTEST_WORKERS)
 
 $(RELEASE_DIRECTORY)/rackfs-%:
 	mkdir -p $@.source

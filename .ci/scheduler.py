@@ -76,7 +76,7 @@ def print_result(name: str, result: Result) -> None:
 
 
 def run_steps(steps: list[Step]) -> dict[str, Result]:
-    """`steps` must list each step after its dependencies, and an exclusive step last."""
+    """`steps` must list each step after its dependencies, and exclusive steps last."""
     start_time = time.monotonic()
     pending_steps = list(steps)
     running_steps: dict[Future[Result], Step] = {}

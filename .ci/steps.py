@@ -69,4 +69,5 @@ STEPS = [
     Step("browser", f"{MAKE_TESTS} test-browser", RELEASE, worker_count=1),
 
     Step("timed", f"{MAKE} test-timed", RELEASE, is_exclusive=True),
+    Step("known-bug-scripts", f"{MAKE} test-known-bug-scripts", BOTH_RELEASES, is_exclusive=True),
 ]

@@ -46,4 +46,5 @@ def test_real_steps_can_be_scheduled():
     for index, step in enumerate(STEPS):
         assert set(step.dependencies) <= {earlier.name for earlier in STEPS[:index]}
         assert step.worker_count <= scheduler.MAX_WORKER_COUNT
-        assert step.is_exclusive == (step == STEPS[-1])
+        assert step.is_exclusive == (step.name in ("timed", "known-bug-scripts"))
+        assert step.is_exclusive or not any(earlier.is_exclusive for earlier in STEPS[:index])

@@ -1,4 +1,4 @@
-"""One expected failure for each row of docs/known-issues.md: `make test-known-bugs`.
+"""Expected failures that are scripts: `make test-known-bug-scripts`.
 
 A script starts its own cluster. It exits with 1 while its bug exists, with 0 if the promise holds,
 and with 2 after its own error, which fails the test. The argument `control` omits its trigger.
@@ -15,16 +15,42 @@ from broken_promise import BrokenPromiseError
 from local_cluster import BINARY, REPOSITORY
 
 SCRIPT_DIRECTORY = Path(__file__).parent / "scripts"
-TIMEOUT_SECONDS = 420
+TIMEOUT_SECONDS = 600
 
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
+    "drained_racks_block_the_server_quorum.py",
+    "formatted_masters_of_a_grown_group_start_a_new_cluster.py",
+    "legacy_chunk_hides_its_intact_blocks.py",
+    "mirror_copies_every_snapshot_in_full.py",
+    "restore_on_new_hosts_finds_no_chunkserver.py",
+    "server_quorum_ignores_zones.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
+    "blocked_writers_fail_reads_of_a_mount.py",
+    "cache_servers_stay_on_slow_replica.py",
+    "cold_read_stays_on_faulty_link.py",
+    "degraded_read_fails_beside_slow_member.py",
+    "gateway_with_many_teams_runs_out_of_descriptors.py",
+    "large_requests_are_not_refused.py",
     "lossy_links_slow_repair.py",
+    "one_background_copy_slows_all_clients.py",
+    "one_shared_read_confines_a_file_to_cache_servers.py",
+    "popular_file_is_paced_at_uplink_share.py",
+    "rack_loss_exhausts_quota_with_spare_chunks.py",
+    "reads_time_out_on_a_slow_last_replica.py",
+    "rebuild_stays_on_a_slow_member.py",
+    "recover_misjudges_uncommitted_entries.py",
+    "recover_misjudges_uncommitted_entries.py refused",
+    "restart_confines_new_chunks_to_first_servers.py",
+    "restarts_of_masters_postpone_deletion.py",
+    "slow_link_stalls_encoding.py",
     "uploads_starve_repair.py",
+    "writer_stays_on_slow_link.py",
+    "writer_stays_on_slow_link.py peers",
+    "writers_of_a_renamed_file_get_estale.py",
 ]
 
 

@@ -10,8 +10,9 @@ import time
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import wait_until
+from local_cluster import BINARY, MIB, generate_bytes, wait_until
 from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
+from test_upgrade import get_release_binary
 
 pytestmark = pytest.mark.known_bug
 
@@ -34,14 +35,14 @@ def get_backup_command(cluster):
             "--config", cluster.get_nodes(role="master")[0].config_file)
 
 
-def restore_backup(cluster):
+def restore_backup(cluster, *accept_options):
     masters = cluster.get_nodes(role="master")
     cluster.stop_nodes()
     empty_disks(masters)
     cluster.run_command("master-state", "restore", cluster.directory / "backup",
                         "--config", masters[0].config_file)
     start_nodes_except(cluster)
-    cluster.run_command("accept-restore")
+    cluster.run_command("accept-restore", *accept_options)
 
 
 def recover_from_survivor(cluster, survivor, excluded_nodes=()):
@@ -63,6 +64,11 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
     while time.monotonic() < deadline and chunk_ids <= {
             replica["chunk_id"] for _, replica in cluster.audit_disks()}:
         time.sleep(0.2)
+
+
+def check_content(cluster, path, expected_content):
+    result = cluster.try_command("cat", path, "--timeout=5s")
+    check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
@@ -121,3 +127,54 @@ def test_five_masters_restart_without_a_zone(cluster):
 
     result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
     check_promise(result.returncode == 0, f"two zones refused a mkdir: {result.stderr}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    backup_path = cluster.directory / "backup"
+    cluster.run_command(*get_backup_command(cluster))
+    backup_path.rename(cluster.directory / "older")
+    cluster.write_file("/file", b"content")
+    cluster.run_command(*get_backup_command(cluster))
+    backup_path.rename(cluster.directory / "later")
+    (cluster.directory / "older").rename(backup_path)
+    restore_backup(cluster, "--discard-later-backup")
+    for node in cluster.get_nodes(role="chunkserver"):
+        kill_nodes(cluster, name=node.name)
+        empty_disks([node])
+        cluster.start_nodes()
+    (cluster.directory / "later").rename(backup_path)
+
+    restore_backup(cluster)
+
+    check_content(cluster, "/file", b"content")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired(cluster):
+    cluster.program = [get_release_binary("0.2.0")]
+    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=1", "--masters=5",
+                        settings={"gc.deletion_delay": "1h", "scrub.period": "5s",
+                                  "compaction.interval": "200ms"})
+    content = generate_bytes(MIB)
+    cluster.write_file("/file", content)
+    chunk_ids = get_chunk_ids(cluster, "/file")
+    replica_files = cluster.wait_for_sealed_replicas("/file", 0)
+    leader = cluster.get_leader()
+    survivor = next(node for node in cluster.get_nodes(role="master") if node.name != leader.name)
+    kill_nodes(cluster, name=survivor.name)
+    cluster.run_command("truncate", "/file", "--size=1000")
+    wait_until(lambda: get_chunk_ids(cluster, "/file") != chunk_ids)
+    cluster.stop_nodes()
+    cluster.program = [BINARY]
+    start_nodes_except(cluster, [survivor])
+    cluster.run_command("mkdir", "/migrated")
+    for replica_file in replica_files:
+        # Exceeds scrub.period.
+        time.sleep(6)
+        replica_file.unlink()
+
+    recover_from_survivor(cluster, survivor)
+
+    check_content(cluster, "/file", content)
