@@ -8,4 +8,4 @@
 
 **Limit.** Such a run still cannot succeed. That needs several pages in flight, or exclusions in the masters.
 
-**Test.** None in the repository, because it needs a delaying proxy and a sustained rate. The tester's script ended with exit status 75 after 28 s.
+**Test.** `BacklogReaderTest`. The tester's script ended with exit status 75 after 28 s.

@@ -9,6 +9,7 @@
 #include "client/transfer/local_file.h"
 #include "client/tree/tree_path.h"
 #include "common/status.h"
+#include "mirror/backlog_reader.h"
 
 namespace rackfs::mirror {
 namespace {
@@ -95,20 +96,13 @@ TrackedTree::TrackedTree(const TreeRoot& root, uint64_t after_version,
 absl::Status TrackedTree::ReadChanges() {
   const auto deadline = std::chrono::steady_clock::now() +
                         ClientLoop::FromClient(root_.client).GetCore().GetTimeout();
-  // Each round reads the changes that were made during the previous one, so rounds must shrink.
-  size_t max_page_count = SIZE_MAX;
-  ASSIGN_OR_RETURN(bool has_more, ReadChangePage());
-  while (has_more) {
-    ASSIGN_OR_RETURN(const uint64_t end_version, root_.GetCurrentVersion());
-    size_t page_count = 0;
-    do {
-      if (++page_count > max_page_count && std::chrono::steady_clock::now() > deadline) {
-        return MakeBusyError();
-      }
-      ASSIGN_OR_RETURN(has_more, ReadChangePage());
-    } while (has_more && version_ < end_version);
-    max_page_count = page_count - 1;
-  }
+  const BacklogReader reader = {.read_page = [&]() -> absl::StatusOr<BacklogReader::Page> {
+                                  ASSIGN_OR_RETURN(const bool has_more, ReadChangePage());
+                                  return BacklogReader::Page{version_, has_more};
+                                },
+                                .get_current_version = [&] { return root_.GetCurrentVersion(); }};
+  ASSIGN_OR_RETURN(const bool is_complete, reader.ReadPages(deadline));
+  if (!is_complete) return MakeBusyError();
   return ListDirectories();
 }
 

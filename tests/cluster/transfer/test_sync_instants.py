@@ -35,8 +35,8 @@ def suspend_run(mirror, generator):
     """Yields a run that is stopped soon after a random number of changes of `mirror.state`."""
     states = {get_state(mirror)}
     state_count = generator.randint(1, 3)
-    with mirror.source.start_command(*mirror.arguments, "--delete", stdout=subprocess.DEVNULL,
-                                     stderr=subprocess.PIPE) as process:
+    with mirror.source.start_command(*mirror.arguments, "--delete", "--timeout=10m",
+                                     stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
         try:
             while True:
                 with contextlib.suppress(subprocess.TimeoutExpired):
