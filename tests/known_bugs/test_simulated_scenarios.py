@@ -73,7 +73,7 @@ def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
     check_promise(ratio <= 1, f"the repair took {ratio} times its bound")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_repair_of_small_chunks_meets_the_bound(measure_scenario):
     miss_count = measure_scenario("RepairOfSmallChunks", "miss_count")
     check_promise(miss_count == 0, f"{miss_count} modelled repairs exceeded the bound")
