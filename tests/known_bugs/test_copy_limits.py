@@ -1,0 +1,121 @@
+"""Changes and damage that copies do not detect, and the limits of the trash and its recovery."""
+
+import mmap
+import os
+import select
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+from botocore.exceptions import ClientError
+
+from broken_promise import BrokenPromiseError, check_promise
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, wait_until
+from mounts import open_descriptor
+from s3_gateway import Gateway
+from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
+from test_tree_recovery import Recovery
+from test_tree_updates import TreePair
+from test_upload_input import block_page_faults
+from traced_commands import TracedCommands
+
+pytestmark = [pytest.mark.known_bug, pytest.mark.xfail(raises=BrokenPromiseError, strict=True)]
+
+
+@pytest.mark.root
+@pytest.mark.skipif(not os.path.exists("/dev/userfaultfd"), reason="needs /dev/userfaultfd")
+def test_upload_waits_for_a_direct_write(shared_cluster, directory, tmp_path):
+    source = tmp_path / "file"
+    source.write_bytes(b"1" * 8 * MIB)
+    data = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+    with (open_descriptor(source, os.O_WRONLY | os.O_DIRECT) as descriptor,
+          ThreadPoolExecutor() as executor):
+        os.fsync(descriptor)
+        with block_page_faults(data, 4 * MIB) as faults:
+            data[:4 * MIB] = b"2" * 4 * MIB
+            write = executor.submit(os.write, descriptor, data)
+            assert select.select([faults], [], [], COMMAND_TIMEOUT_SECONDS)[0]
+            upload = shared_cluster.start_command("put", source, directory)
+            with suppress(subprocess.TimeoutExpired):
+                upload.wait(COMMAND_TIMEOUT_SECONDS)
+        assert write.result() == len(data)
+
+    check_promise(upload.wait() != 0 or shared_cluster.read_file(f"{directory}/file") == data[:],
+                  "put overtook the direct write")
+
+
+def test_tree_upload_does_not_recreate_a_removed_file(shared_cluster, directory, tmp_path):
+    trees = TreePair("put", shared_cluster, directory, tmp_path)
+    trees.write_source({"file": b"local"})
+
+    with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("listxattr", 1, [],
+                                      *trees.get_arguments("--overwrite")) as process:
+            shared_cluster.write_file(f"{directory}/file", b"newer")
+            shared_cluster.run_command("rm", f"{directory}/file")
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+
+    check_promise(shared_cluster.list_names(directory) == [], "the removed file has returned")
+
+
+def test_s3_copy_of_unnoticed_damage_replaces_nothing(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    cluster.run_command("mkdir", "/bucket")
+    cluster.write_file("/bucket/source", CONTENT)
+    cluster.write_file("/bucket/destination", b"readable")
+    for replica_file in cluster.wait_for_sealed_replicas("/bucket/source", DAMAGED_OFFSET):
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    with Gateway(cluster) as gateway, suppress(ClientError):
+        gateway.create_client().copy_object(Bucket="bucket", Key="destination",
+                                            CopySource="bucket/source")
+
+    check_promise(cluster.try_command("cat", "/bucket/destination").stdout == b"readable",
+                  "the copy has replaced a readable object with an unreadable one")
+
+
+def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp_path,
+                                                  memory_directory):
+    trees = TreePair("get", shared_cluster, directory, memory_directory)
+    trees.write_source({"file": b"stored"})
+    trees.write_destination({"extra": b"old"})
+    path = trees.local_directory / "extra"
+
+    with (path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+          TracedCommands(shared_cluster, tmp_path / "trace") as commands):
+        mapping[:1] = b"1"
+        with commands.suspend_command("flock", 1, [],
+                                      *trees.get_arguments("--overwrite", "--delete")) as process:
+            mapping[:1] = b"2"
+        process.wait(COMMAND_TIMEOUT_SECONDS)
+
+    check_promise(path.exists(), "get deleted a file that was written since its listing")
+
+
+def test_shorter_lifetime_in_the_files_keeps_the_present_trash(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/earlier", b"1")
+    cluster.run_command("rm", "/earlier")
+    cluster.stop_nodes()
+    cluster.start_nodes(settings={"trash.lifetime": "1ms"})
+
+    cluster.write_file("/later", b"2")
+    cluster.run_command("rm", "/later")
+    wait_until(lambda: cluster.get_report("trash", "list", "/later") == [])
+
+    check_promise(cluster.get_report("trash", "list") != [], "the earlier entry was purged")
+
+
+def test_recovery_restores_the_attributes_of_a_directory(add_team, tmp_path):
+    recovery = Recovery(*add_team(), tmp_path)
+    recovery.write_files(recovery.key, {"file": b"original"})
+    recovery.run_change(recovery.owner, "attributes", "./", "--set=origin=owner")
+    recovery.record_start_time()
+    recovery.write_files(recovery.key, {"file": b"garbage"})
+    recovery.run_change(recovery.key, "attributes", "./", "--set=origin=attacker")
+
+    recovery.run_recovery()
+
+    attributes = recovery.owner.get_report("stat", recovery.root)["attributes"]
+    check_promise(attributes == {"origin": "owner"}, f"the directory has {attributes}")
