@@ -32,7 +32,7 @@ struct ClientConfig {
   bool shares_wide_memory = true;
   // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 16 MiB are
   // refused at their start while their disks have too many such requests pending. Otherwise they
-  // wait behind those.
+  // wait behind those, and every operation retries the refusals of servers until its timeout.
   bool fails_fast_on_overload = true;
 };
 

@@ -73,7 +73,8 @@ struct ClientContext {
   const WriteTuning write_tuning;
   RpcClient rpc{runtime, MakeRpcOptions(config)};
   RequestBudget retry_budget{runtime,
-                             {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2}};
+                             {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2},
+                             config.fails_fast_on_overload};
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
   // Streams are exempt: their windows bound their backlog.

@@ -99,6 +99,7 @@ Task<absl::Status> ClientCore::DisableEarlyRefusals() {
         &context_->masters.GetQueryLimiter(), &context_->masters.GetMutationLimiter()}) {
     limiter->DisableRefusals();
   }
+  context_->retry_budget.DisableRefusals();
   context_->read_admitter.DisableRefusals();
   context_->write_admitter.DisableRefusals();
   context_->memory.writes.DisableRefusals();

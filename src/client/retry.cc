@@ -17,9 +17,10 @@ constexpr Duration kMaxFailureDelay = 200ms;
 
 }  // namespace
 
-RequestBudget::RequestBudget(Runtime& runtime, Limits limits)
+RequestBudget::RequestBudget(Runtime& runtime, Limits limits, bool may_refuse)
     : runtime_(runtime),
       limits_(limits),
+      may_refuse_(may_refuse),
       token_count_(limits.capacity),
       refill_time_(runtime.GetTime()) {}
 
@@ -27,7 +28,7 @@ bool RequestBudget::TryConsumeToken() {
   const TimePoint now = runtime_.GetTime();
   AddTokens(ToSeconds(now - std::exchange(refill_time_, now)) * limits_.tokens_per_second);
   if (token_count_ < limits_.capacity - kShortageTokenCount) shortage_time_ = now;
-  if (token_count_ < 1) return false;
+  if (token_count_ < 1) return !may_refuse_;
   --token_count_;
   return true;
 }

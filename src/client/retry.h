@@ -17,10 +17,15 @@ class RequestBudget {
     double tokens_per_second;
   };
 
-  RequestBudget(Runtime& runtime, Limits limits);
+  RequestBudget(Runtime& runtime, Limits limits, bool may_refuse = true);
 
   void RecordSuccess() { AddTokens(limits_.tokens_per_success); }
   bool TryConsumeToken();
+
+  // Makes TryConsumeToken() succeed without a token, so that only backoff and timeouts limit
+  // retries.
+  void DisableRefusals() { may_refuse_ = false; }
+  bool MayRefuse() const { return may_refuse_; }
 
   // The latest request for a token that found the budget draining.
   TimePoint GetShortageTime() const { return shortage_time_; }
@@ -31,6 +36,7 @@ class RequestBudget {
 
   Runtime& runtime_;
   Limits limits_;
+  bool may_refuse_;
   double token_count_;
   TimePoint refill_time_;
   TimePoint shortage_time_ = TimePoint::min();

@@ -59,6 +59,11 @@ class RequestAdmissionTest : public ControlTest {
     co_return error_count;
   }
 
+  static Task<> CollectResult(Task<int> task, std::vector<int>& results) {
+    const int result = co_await std::move(task);
+    results.push_back(result);
+  }
+
   static Task<> WriteStream(ClientCore& client, std::string path) {
     const std::shared_ptr<StreamWriter> writer = client.CreateFile({.path = std::move(path)});
     const Buffer data = Buffer::AllocateZeroed(kMiB);
@@ -158,6 +163,28 @@ TEST_F(RequestAdmissionTest, ClientWithoutEarlyRefusalsWaitsBesideAnOverload) {
   const auto error_counts = StartTask(runtime, WaitForAll(runtime, std::move(loops)));
   load_->OfferLoad(5 * kCapacityBytesPerSecond, 8s);
   EXPECT_EQ(client.RunTask(error_counts.TakeValue()), std::vector({0, 0}));
+}
+
+TEST_F(RequestAdmissionTest, ClientWithoutEarlyRefusalsRetriesBeyondItsRetryBudget) {
+  options_.chunkserver.memory_limit_bytes = 16 * kMiB;
+  options_.chunkserver.cache_bytes = 0;
+  StartLoad({.team_count = 1});
+  constexpr int kClientCount = 12;
+  constexpr int kLoopCount = 100;
+  std::vector<ClientNode> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    clients.push_back(cluster_->StartClient(absl::StrFormat("waiting-client%d", index)));
+    ASSERT_OK(clients.back().RunTask(clients.back().core->DisableEarlyRefusals()));
+  }
+  std::vector<int> error_counts;
+  for (const ClientNode& client : clients) {
+    for (int index = 0; index < kLoopCount; ++index) {
+      client.process->GetRuntime().Spawn(
+          CollectResult(RunClosedLoop(*client.core, index, 2), error_counts));
+    }
+  }
+  while (error_counts.size() < clients.size() * kLoopCount) GetWorld().RunFor(1s);
+  EXPECT_EQ(absl::c_accumulate(error_counts, 0), 0);
 }
 
 }  // namespace

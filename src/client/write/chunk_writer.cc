@@ -447,6 +447,7 @@ Task<> ChunkWriter::PrepareResend() {
   const TimePoint resend_time =
       context_.runtime.GetTime() + backoff_.GetNextDelay(context_.runtime, refusal);
   const bool is_persistent =
+      context_.retry_budget.MayRefuse() &&
       resend_time - progress_time_ >= context_.config.timeout / kRefusalTimeDivisor;
   if (!IsOverloaded(refusal) ||
       (!is_continuation_ && (is_persistent || !context_.retry_budget.TryConsumeToken()))) {

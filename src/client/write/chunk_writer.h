@@ -51,7 +51,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   ChunkWriter(ClientContext& context, proto::AllocatedChunk chunk, TimePoint allocation_time);
 
   // Requires CanAppend(data.size()). An overload refusal makes the chunk fail with that refusal if
-  // the retry budget is empty or the refusals persist, unless `is_continuation` is set.
+  // the retry budget is empty or the refusals persist, unless `is_continuation` is set or the
+  // budget may not refuse.
   std::shared_ptr<const ChunkFrame> AppendFrame(Buffer data, bool is_continuation,
                                                 bool may_defer_sync);
 
