@@ -1,5 +1,7 @@
 #include "client/memory_budget.h"
 
+#include <algorithm>
+
 #include "client/retry.h"
 #include "common/client_buffer_limits.h"
 #include "common/status.h"
@@ -53,9 +55,14 @@ Task<absl::StatusOr<Semaphore::Permit>> MemoryQueue::AcquireBytes(uint64_t byte_
     co_return MakeRefusal();
   }
   const auto position = wait_start_times_.insert(now);
-  Semaphore::Permit permit = co_await memory_.Acquire(byte_count, now + timeout_);
+  const Semaphore::Permit turn = co_await order_.Acquire();
+  Semaphore::Permit permit =
+      co_await memory_.Acquire(byte_count, std::max(now, advance_time_) + timeout_);
   wait_start_times_.erase(position);
-  if (permit) co_return permit;
+  if (permit) {
+    advance_time_ = runtime_.GetTime();
+    co_return permit;
+  }
   co_return MakeTimeoutError(timeout_, MakeRefusal());
 }
 

@@ -17,12 +17,17 @@ namespace rackfs {
 class MemoryQueue {
  public:
   MemoryQueue(Runtime& runtime, uint64_t capacity_bytes, Duration timeout)
-      : runtime_(runtime), timeout_(timeout), memory_(runtime, capacity_bytes) {}
+      : runtime_(runtime),
+        timeout_(timeout),
+        memory_(runtime, capacity_bytes),
+        order_(runtime, 1) {}
 
-  Semaphore::Permit TryAcquireBytes(uint64_t byte_count) { return memory_.TryAcquire(byte_count); }
+  Semaphore::Permit TryAcquireBytes(uint64_t byte_count) {
+    return wait_start_times_.empty() ? memory_.TryAcquire(byte_count) : nullptr;
+  }
 
-  // Fails with ErrorReason::kOverloaded at the timeout, or at once if the queue is too slow and the
-  // bytes do not continue an operation that has made progress.
+  // Fails with ErrorReason::kOverloaded if the queue does not advance for the timeout, or at once
+  // if it is too slow and the bytes do not continue an operation that has made progress.
   Task<absl::StatusOr<Semaphore::Permit>> AcquireBytes(uint64_t byte_count, bool is_continuation);
 
   // Makes every operation wait for the timeout.
@@ -32,6 +37,9 @@ class MemoryQueue {
   Runtime& runtime_;
   Duration timeout_;
   Semaphore memory_;
+  // Held by the first operation of the queue.
+  Semaphore order_;
+  TimePoint advance_time_ = TimePoint::min();
   bool may_refuse_ = true;
   std::multiset<TimePoint> wait_start_times_;
 };

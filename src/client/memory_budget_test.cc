@@ -27,6 +27,29 @@ TEST(MemoryQueueTest, SlowQueueRefusesNewWorkButNotContinuations) {
   EXPECT_OK(*world.RunTask(process, continuation.TakeValue()));
 }
 
+Task<absl::Status> HoldBytes(Runtime& runtime, MemoryQueue& queue, Duration duration) {
+  const auto permit = co_await queue.AcquireBytes(1, /*is_continuation=*/true);
+  if (permit.ok()) co_await runtime.Sleep(duration);
+  co_return permit.status();
+}
+
+TEST(MemoryQueueTest, TimeoutCountsFromTheLastAdvanceOfTheQueue) {
+  SimulatedWorld world;
+  SimulatedProcess& process = world.StartProcess("client");
+  Runtime& runtime = process.GetRuntime();
+  auto& queue = process.CreateComponent<MemoryQueue>(runtime, 1, 60s);
+  std::vector<Task<absl::Status>> holders;
+  for (const Duration duration : {40s, 40s, 40s, 70s, 0s, 0s}) {
+    holders.push_back(HoldBytes(runtime, queue, duration));
+  }
+
+  const auto results = world.RunTask(process, WaitForAll(runtime, std::move(holders)), 1h);
+
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(results[index].ok(), index < 4) << index;
+  }
+}
+
 TEST(MemoryBudgetTest, SharedBudgetsCountTheirWideTransfersTogether) {
   SimulatedWorld world;
   Runtime& runtime = world.StartProcess("client").GetRuntime();

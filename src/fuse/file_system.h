@@ -45,6 +45,7 @@ class FileSystem {
         cache_seconds_(ToSeconds(options.metadata_cache_timeout)),
         timeout_(timeout),
         count_rollbacks_(std::move(count_rollbacks)),
+        write_budget_(options.write_buffer_bytes),
         nodes_(options.root_path, root.file_id) {}
   FileSystem(const FileSystem&) = delete;
   FileSystem& operator=(const FileSystem&) = delete;
@@ -282,6 +283,7 @@ class FileSystem {
   const double cache_seconds_;
   const Duration timeout_;
   const RollbackCounter count_rollbacks_;
+  WriteBudget write_budget_;
   NodeTable nodes_;
   RecentLookups lookups_;
   PendingReplies replies_;
@@ -297,7 +299,7 @@ class FileSystem {
   const std::shared_ptr<DirectoryTracker> tracker_ = std::make_shared<DirectoryTracker>(
       client_, nodes_, dentries_, probe_, tasks_, count_rollbacks_);
   const std::shared_ptr<OpenFileTable> open_files_ =
-      std::make_shared<OpenFileTable>(client_, sizes_, pages_, tasks_, replies_);
+      std::make_shared<OpenFileTable>(client_, sizes_, pages_, tasks_, replies_, write_budget_);
   StreamSlots stream_slots_;
   SmallFilePrefetcher prefetcher_{client_};
   HandleTable<Descriptor> descriptors_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 
@@ -18,6 +19,8 @@ struct MountOptions {
   // directories can then miss another client's change. Turn it on for trees that other clients do
   // not change. journal/mount-request-path.md has the measurements.
   Duration metadata_cache_timeout = 0s;
+  // Bounds the written bytes that wait outside of ClientConfig::memory_bytes.
+  uint64_t write_buffer_bytes = 0;
   // Called once the file system is mounted.
   std::function<void()> on_mounted;
 };

@@ -55,8 +55,8 @@ std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
     if (delegation == nullptr) return nullptr;
     FileReference reference = FileReference::FromId(file_id);
     reference.allows_deleted = true;
-    files_[file_id].file =
-        std::make_shared<SharedFile>(client_, reference, std::move(delegation), sizes_);
+    files_[file_id].file = std::make_shared<SharedFile>(client_, reference, std::move(delegation),
+                                                        sizes_, write_budget_);
   }
   Entry& entry = files_[file_id];
   ++entry.descriptor_count;
@@ -180,8 +180,11 @@ void OpenFileTable::RunExpiryChecks() {
 void OpenFileTable::RunWriteBack() {
   while (tasks_.Sleep(kWriteBackInterval)) {
     const MutexLock lock(mutex_);
+    written_file_count_ = 0;
     for (const auto& [file_id, entry] : files_) {
-      if (!entry.file->writes.MayHaveRuns() || entry.file->has_write_back.exchange(true)) continue;
+      if (!entry.file->writes.MayHaveRuns()) continue;
+      ++written_file_count_;
+      if (entry.file->has_write_back.exchange(true)) continue;
       write_back_queue_.push_back(entry.file);
       if (write_back_worker_count_ == kMaxWorkerCount) continue;
       ++write_back_worker_count_;
@@ -195,8 +198,10 @@ void OpenFileTable::RunWriteBackWorker() {
   while (!write_back_queue_.empty() && !tasks_.IsStopping()) {
     const std::shared_ptr<SharedFile> file = std::move(write_back_queue_.front());
     write_back_queue_.pop_front();
+    // A run keeps an open chunk, which is charged to the team. Ended runs need one for each worker.
+    const bool ends_all_runs = written_file_count_ > kMaxWorkerCount;
     lock.unlock();
-    file->writes.WriteBack();
+    file->writes.WriteBack(ends_all_runs);
     file->has_write_back = false;
     lock.lock();
   }

@@ -26,10 +26,11 @@ namespace rackfs {
 // What all descriptors of one file on this mount share.
 struct SharedFile {
   SharedFile(Client& client, const FileReference& file,
-             std::shared_ptr<ReadDelegation> read_delegation, KernelSizes& sizes)
+             std::shared_ptr<ReadDelegation> read_delegation, KernelSizes& sizes,
+             WriteBudget& write_budget)
       : file_id(file.file_id),
         delegation(std::move(read_delegation)),
-        writes(client, file, delegation.get(), sizes, write_through),
+        writes(client, file, delegation.get(), sizes, write_through, write_budget),
         locks(client, writes) {}
 
   const uint64_t file_id;
@@ -61,8 +62,13 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   using OpenCallback = std::function<void(absl::StatusOr<std::shared_ptr<SharedFile>>)>;
 
   OpenFileTable(Client& client, KernelSizes& sizes, KernelPages& pages, BackgroundTasks& tasks,
-                PendingReplies& replies)
-      : client_(client), sizes_(sizes), pages_(pages), tasks_(tasks), replies_(replies) {}
+                PendingReplies& replies, WriteBudget& write_budget)
+      : client_(client),
+        sizes_(sizes),
+        pages_(pages),
+        tasks_(tasks),
+        replies_(replies),
+        write_budget_(write_budget) {}
 
   void Start(fuse_session* session);
 
@@ -104,11 +110,14 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   KernelPages& pages_;
   BackgroundTasks& tasks_;
   PendingReplies& replies_;
+  WriteBudget& write_budget_;
   fuse_session* session_ = nullptr;
 
   Mutex mutex_;
   std::unordered_map<uint64_t, Entry> files_ ABSL_GUARDED_BY(mutex_);
   std::deque<std::shared_ptr<SharedFile>> write_back_queue_ ABSL_GUARDED_BY(mutex_);
+  // The files that had runs at the last periodic check.
+  size_t written_file_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t write_back_worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

@@ -44,6 +44,15 @@ Buffer WriteQueue::Run::TakeBuffer() {
   return Buffer::Concatenate(std::exchange(buffered_writes, {}));
 }
 
+absl::Status WriteQueue::Run::WaitForPendingWrites(size_t max_count) {
+  while (pending_writes.size() > max_count) {
+    Future<absl::Status> oldest_write = std::move(pending_writes.front().result);
+    pending_writes.pop_front();
+    RETURN_IF_ERROR(WaitForResult(std::move(oldest_write)));
+  }
+  return absl::OkStatus();
+}
+
 FileReference WriteQueue::GetReference() const {
   FileReference reference = file_;
   reference.lock_session_id = lock_session_id_;
@@ -58,6 +67,7 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
   const bool is_mapped = write_through_.IsEnabled();
   RecordResult(AddWrite(offset, options, std::move(bytes), is_mapped));
   if (is_mapped) DrainLocked();
+  RecordResult(EnforceBudget());
   return GetFailureSince(failure_count);
 }
 
@@ -72,9 +82,10 @@ void WriteQueue::Drain() {
   DrainLocked();
 }
 
-void WriteQueue::WriteBack() {
+void WriteQueue::WriteBack(bool ends_all_runs) {
   const BlockingLock lock(mutex_);
-  RecordResult(CompleteRuns([](const Run& run) { return !run.has_recent_write; }));
+  RecordResult(
+      CompleteRuns([=](const Run& run) { return ends_all_runs || !run.has_recent_write; }));
   RecordResult(SubmitBuffers());
   for (Run& run : runs_) run.has_recent_write = false;
   may_have_runs_ = !runs_.empty();
@@ -151,26 +162,43 @@ absl::Status WriteQueue::SubmitBuffer(Run& run) {
     sizes_.RecordSubmission(file_.file_id);
     return WaitForResult(client_.AppendRecord(GetReference(), run.TakeBuffer())).status();
   }
-  run.pending_writes.push_back(run.writer->Write(run.TakeBuffer()));
-  const uint64_t max_count = std::min(
-      kMaxPendingWriteCount, 1 + (run.end_offset - run.start_offset) / kRunBytesPerPendingWrite);
-  if (run.pending_writes.size() <= max_count) return absl::OkStatus();
-  Future<absl::Status> oldest_write = std::move(run.pending_writes.front());
-  run.pending_writes.pop_front();
-  return WaitForResult(std::move(oldest_write));
+  const size_t byte_count = run.buffered_bytes;
+  run.has_submitted_write = true;
+  run.pending_writes.push_back({run.writer->Write(run.TakeBuffer()), byte_count});
+  return run.WaitForPendingWrites(std::min(
+      kMaxPendingWriteCount, 1 + (run.end_offset - run.start_offset) / kRunBytesPerPendingWrite));
+}
+
+// Waiting for the bytes of other files instead could deadlock with their locks.
+absl::Status WriteQueue::EnforceBudget() {
+  if (!budget_.IsExceeded()) return absl::OkStatus();
+  RETURN_IF_ERROR(SubmitBuffers());
+  for (Run& run : runs_) RETURN_IF_ERROR(run.WaitForPendingWrites(/*max_count=*/0));
+  return absl::OkStatus();
+}
+
+void WriteQueue::UpdateCharge() {
+  uint64_t byte_count = 0;
+  for (const Run& run : runs_) {
+    byte_count += run.buffered_bytes;
+    for (const PendingWrite& write : run.pending_writes) byte_count += write.byte_count;
+  }
+  budget_.ReplaceCharge(std::exchange(charged_bytes_, byte_count), byte_count);
 }
 
 void WriteQueue::RecordResult(const absl::Status& status) {
+  UpdateCharge();
   if (status.ok()) return;
   spdlog::error("write failed: file_id={} error={}", file_.file_id, status.ToString());
   RecordFailure(status);
   // A commit that stayed in flight could replace the bytes of a later write.
   std::vector<Future<absl::StatusOr<FileInfo>>> results;
   for (const Run& run : runs_) {
-    if (run.writer && !run.pending_writes.empty()) results.push_back(run.writer->Close());
+    if (run.writer && run.has_submitted_write) results.push_back(run.writer->Close());
   }
   for (auto& result : results) WaitForResult(std::move(result)).IgnoreError();
   runs_.clear();
+  UpdateCharge();
   ReportCompletion();
 }
 

@@ -10,6 +10,7 @@
 
 #include "fuse/kernel/kernel_sizes.h"
 #include "fuse/request_loop.h"
+#include "fuse/write_budget.h"
 #include "fuse/write_through_mode.h"
 #include "rackfs/client.h"
 
@@ -26,12 +27,13 @@ namespace rackfs {
 class WriteQueue {
  public:
   WriteQueue(Client& client, FileReference file, const ReadDelegation* delegation,
-             KernelSizes& sizes, const WriteThroughMode& write_through)
+             KernelSizes& sizes, const WriteThroughMode& write_through, WriteBudget& budget)
       : client_(client),
         file_(std::move(file)),
         delegation_(delegation),
         sizes_(sizes),
-        write_through_(write_through) {}
+        write_through_(write_through),
+        budget_(budget) {}
 
   // These six do not block.
   // Reports a write that has failed before it reached the queue.
@@ -44,6 +46,7 @@ class WriteQueue {
   void SetLockSession(uint64_t session_id) { lock_session_id_ = session_id; }
 
   // Without `offset`, the bytes go atomically to the end that the file has when they are committed.
+  // While the budget is exceeded, waits until the client has taken all bytes of this file.
   absl::Status Write(uint64_t failure_count, std::optional<uint64_t> offset, WriteAtOptions options,
                      Buffer bytes);
 
@@ -54,16 +57,23 @@ class WriteQueue {
   void Drain();
 
   // Call this periodically. Sends the buffered bytes, and ends each run without a write since the
-  // last call.
-  void WriteBack();
+  // last call. With `ends_all_runs`, ends the others too, which returns their chunks.
+  void WriteBack(bool ends_all_runs);
 
  private:
+  struct PendingWrite {
+    Future<absl::Status> result;
+    size_t byte_count;
+  };
+
   struct Run {
     bool IsContinuedBy(std::optional<uint64_t> offset, WriteAtOptions write_options) const;
     // Returns true if the result can depend on whether this run or the write is committed first.
     bool HasConflict(std::optional<uint64_t> offset, uint64_t length,
                      WriteAtOptions write_options) const;
     Buffer TakeBuffer();
+    // Waits until at most `max_count` writes are pending.
+    absl::Status WaitForPendingWrites(size_t max_count);
 
     // A run of O_APPEND writes has no writer, and its offsets are zero.
     std::optional<FileWriter> writer;
@@ -71,20 +81,23 @@ class WriteQueue {
     uint64_t end_offset = 0;
     WriteAtOptions options;
     bool has_recent_write = false;
+    bool has_submitted_write = false;
     // The latest writes of `writer`, oldest first. Only later ones wait for them.
-    std::list<Future<absl::Status>> pending_writes;
+    std::list<PendingWrite> pending_writes;
     // Bytes that have not been passed to the client yet.
     std::vector<Buffer> buffered_writes;
     size_t buffered_bytes = 0;
   };
 
-  // Pass the result of these four to RecordResult().
+  // Pass the result of these five to RecordResult().
   absl::Status AddWrite(std::optional<uint64_t> offset, WriteAtOptions options, Buffer bytes,
                         bool is_mapped) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status CompleteRuns(absl::FunctionRef<bool(const Run&)> is_selected)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status SubmitBuffers() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status SubmitBuffer(Run& run) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status EnforceBudget() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void UpdateCharge() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // A failure ends all runs.
   void RecordResult(const absl::Status& status) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void DrainLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -96,12 +109,15 @@ class WriteQueue {
   const ReadDelegation* const delegation_;
   KernelSizes& sizes_;
   const WriteThroughMode& write_through_;
+  WriteBudget& budget_;
   std::atomic<uint64_t> lock_session_id_ = 0;
   std::atomic<bool> may_have_runs_ = false;
 
   FifoMutex mutex_;
   // In the order of their latest writes. A run of O_APPEND writes is the only one.
   std::list<Run> runs_ ABSL_GUARDED_BY(mutex_);
+  // Zero without runs, and so at the destruction.
+  uint64_t charged_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   mutable Mutex failure_mutex_;
   // Changes only under `failure_mutex_`.
   std::atomic<uint64_t> failure_count_ = 0;

@@ -6,6 +6,12 @@
 #include "monitoring/monitoring_server.h"
 
 namespace rackfs {
+namespace {
+
+// The part of the configured memory for written bytes that the client has not taken yet.
+constexpr uint64_t kWriteBufferDivisor = 8;
+
+}  // namespace
 
 void AddMountCommand(Command& root) {
   Command& command = root.AddCommand("mount", "Mount the cluster with FUSE, in the foreground");
@@ -17,15 +23,18 @@ void AddMountCommand(Command& root) {
   command.AddFlag("--allow-mmap", "Has no effect: private mappings are always allowed");
   const auto& metrics_address =
       command.AddOption("--metrics-listen", "HOST:PORT", "Serve Prometheus metrics");
-  SetClientAction(command, [&](Client& client) -> absl::Status {
+  SetClientConfigAction(command, [&](ClientConfig config) -> absl::Status {
+    config.fails_fast_on_overload = false;
+    ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(config));
     ASSIGN_OR_RETURN(const auto metrics_server,
                      monitoring::StartMonitoringServer(
                          {.address = metrics_address.value_or(""), .role = "mount"}));
     const auto print_instructions = [&] {
       PrintError("mounted; unmount with: fusermount3 -u " + QuoteShellWord(mount_point));
     };
-    return ServeMount(client, {mount_point, path.value_or("/"), is_read_only,
-                               cache_timeout.value_or(0s), print_instructions});
+    return ServeMount(*client,
+                      {mount_point, path.value_or("/"), is_read_only, cache_timeout.value_or(0s),
+                       config.memory_bytes / kWriteBufferDivisor, print_instructions});
   });
 }
 
