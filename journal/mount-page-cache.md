@@ -128,4 +128,4 @@ Notifications had been avoided because a thread that waits in one keeps the devi
 that pipe is closed. They also avoid the ranges of known reads.
 
 Three cases remain. A caller that is preempted between taking the last page and reading the size can get zeros. If the mount and its watchdog are both frozen, nothing drops pages. The watchdog of a stopped mount cannot see pending reads, so one of
-them delays the removal of later pages, except last ones, and the watchdog still extends sizes after a fixed 100 ms.
+them delays the removal of later pages, except last ones.

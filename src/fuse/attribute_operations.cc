@@ -81,7 +81,11 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
       }
       return;
     }
-    const KernelSizes::Seek seek = {request_id, inode, info, needs_mode,
+    const KernelSizes::Seek seek = {request_id,
+                                    fuse_req_ctx(request)->pid,
+                                    inode,
+                                    info,
+                                    needs_mode,
                                     [request](const struct stat& attributes) {
                                       fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
                                     }};

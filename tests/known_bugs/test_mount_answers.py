@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import pytest
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import CommandLine
 from mounts import open_descriptor, pause_process, run_mount, run_mount_process
+from test_mount_expiry import get_cached_size
 from test_mount_pages import send_range
 from test_mount_races import repeat_call
 from test_mount_writes import RWF_NOAPPEND
@@ -68,3 +70,15 @@ def test_frozen_mount_sends_no_old_page(shared_cluster, directory, mount, tmp_pa
             wait([result], timeout=5)
         content = result.result()
     check_promise(content == b"new", f"sendfile returned {content!r}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_cached_size_of_a_stopped_mount_is_not_extended(shared_cluster, directory, tmp_path):
+    """Not strict, because a delayed watchdog leaves the size unchanged."""
+    shared_cluster.write_file(f"{directory}/file", b"content")
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          open_descriptor(tmp_path / "mount/file", os.O_RDONLY) as descriptor,
+          pause_process(process)):
+        time.sleep(2)
+        size = get_cached_size(descriptor)
+    check_promise(size == 7, f"statx returned size={size} for a file of 7 bytes")

@@ -61,15 +61,6 @@ auto RunInspection(Inspection inspect) -> std::optional<decltype(inspect())> {
   return std::nullopt;
 }
 
-// Thread ids are valid in /proc only if that belongs to the PID namespace of the mount.
-bool HasMatchingThreadIds() {
-  static const bool has_matching_ids = [] {
-    std::error_code error;
-    return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
-  }();
-  return has_matching_ids;
-}
-
 // Returns the empty path, which no call accepts, if /proc would show another thread.
 std::string GetThreadFilePath(pid_t thread_id, const std::string& name) {
   if (!HasMatchingThreadIds()) return "";
@@ -286,6 +277,14 @@ std::optional<SystemCall> FindCall(pid_t thread_id, FileIdentity file,
 }
 
 }  // namespace
+
+bool HasMatchingThreadIds() {
+  static const bool has_matching_ids = [] {
+    std::error_code error;
+    return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+  }();
+  return has_matching_ids;
+}
 
 // The flags in `stat` would need the lock of execve(); the name needs none.
 bool IsIoWorker(pid_t thread_id) { return ReadThreadFile(thread_id, "comm").starts_with("iou-"); }

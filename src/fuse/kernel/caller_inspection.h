@@ -11,7 +11,7 @@
 //
 // Most files of /proc need a lock that the inspected process can hold while it waits for a FUSE
 // request: that of its address space in mmap(), of its credentials in execve(), or of an epoll
-// instance. All functions but the first two therefore release the receiver role, read on another
+// instance. All functions but the first three therefore release the receiver role, read on another
 // thread, and stop waiting for that thread after a timeout.
 
 namespace rackfs {
@@ -23,6 +23,10 @@ struct FileIdentity {
   dev_t device = 0;
   ino_t inode = 0;
 };
+
+// Returns true if thread ids are valid in /proc, which then belongs to the PID namespace of the
+// mount. Does not block.
+bool HasMatchingThreadIds();
 
 // Returns true for a worker or polling thread of io_uring. Does not block.
 bool IsIoWorker(pid_t thread_id);

@@ -239,7 +239,8 @@ bool KernelSizes::SendSeekReply(const Seek& seek, std::optional<uint64_t> extens
   // Applying a new time makes the caller wait for the pages that are being read. It would then read
   // the size too late.
   if (!seek.needs_mode) InvalidateAttributes(device_, seek.node_id);
-  if (!watchdog_.BeginSeek(seek.node_id, seek.request_id, node.attributes)) return false;
+  if (!watchdog_.BeginSeek(seek.node_id, seek.request_id, seek.thread_id, node.attributes))
+    return false;
   seek.send_reply(node.attributes);
   watchdog_.EndSeek(seek.node_id);
   file.seek_time = TimePoint::clock::now();
@@ -550,7 +551,7 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
   const bool waits_for_pages = needs_extension && DropLastPages(file_id, file);
   if (needs_extension && file.appender_count > 0 && !LockNodes(file_id, file)) return;
   if (waits_for_pages) return;
-  if (needs_extension && TimePoint::clock::now() < file.seek_time + kSeekCompletionDelay) return;
+  if (needs_extension && HasIncompleteSeek(file)) return;
   file.is_extended = needs_extension;
   file.extension_sequence = ++sequence_;
   if (needs_extension) {
@@ -561,6 +562,13 @@ void KernelSizes::UpdateExtension(uint64_t file_id, File& file) {
   }
   RecordSizeChange(file);
   if (!needs_extension) StartLockingProbes(file_id);
+}
+
+bool KernelSizes::HasIncompleteSeek(const File& file) {
+  return TimePoint::clock::now() < file.seek_time + kSeekCompletionDelay ||
+         std::ranges::any_of(
+             file.descriptor_counts_by_node,
+             [this](const auto& entry) { return watchdog_.HasIncompleteSeek(entry.first); });
 }
 
 bool KernelSizes::DropLastPages(uint64_t file_id, const File& file) {

@@ -111,6 +111,7 @@ class KernelSizes {
   // it discards that reply.
   struct Seek {
     uint64_t request_id = 0;
+    pid_t thread_id = 0;
     uint64_t node_id = 0;
     FileInfo file;
     // Otherwise the kernel is made to discard the reply.
@@ -280,6 +281,8 @@ class KernelSizes {
   // Returns null unless the file is open. Its extension is up to date.
   File* FindFile(uint64_t file_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void UpdateExtension(uint64_t file_id, File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns true if an lseek() could still return an extended size.
+  bool HasIncompleteSeek(const File& file);
   // Starts dropping the pages whose zeros an extension would expose. Returns true if the extension
   // should wait for that.
   bool DropLastPages(uint64_t file_id, const File& file) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -15,11 +15,14 @@
 #include <csignal>
 #include <span>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "common/constants.h"
+#include "fuse/kernel/caller_inspection.h"
 #include "fuse/kernel/kernel_messages.h"
 #include "fuse/kernel/private_descriptors.h"
+#include "fuse/kernel/thread_progress.h"
 
 namespace rackfs {
 
@@ -34,6 +37,13 @@ struct StopWatchdog::SharedNode {
   std::atomic<uint64_t> seek_request_id;
   struct stat seek_attributes;
   std::atomic<TimePoint> seek_time;
+  // The request of the last lseek(), until the watchdog has seen that its caller has run. An
+  // earlier caller has finished, because lseek() holds the lock of the inode.
+  std::atomic<uint64_t> incomplete_seek_id;
+  std::atomic<pid_t> seek_thread_id;
+  // Of the watchdog: the caller's CPU time at the first poll after the reply to `observed_seek_id`.
+  uint64_t observed_seek_id;
+  uint64_t initial_cpu_time_ns;
 };
 
 struct StopWatchdog::SharedState {
@@ -44,6 +54,8 @@ struct StopWatchdog::SharedState {
   // The value that the mount has last read.
   std::atomic<uint64_t> observed_activity_count;
   std::atomic<size_t> used_count;
+  // Set from the start of a process of StartDroppingPages() until it has dropped the last pages.
+  std::atomic<bool> is_dropping_last_pages;
   // Several times the delegations of a team. Pages that are never used take no memory.
   std::array<SharedNode, size_t{1} << 20> nodes;
   // The kernel needs room for the largest write.
@@ -56,6 +68,8 @@ namespace {
 // the leader acknowledges a write without it.
 constexpr int kPollPeriodMs = 100;
 constexpr int kStoppedPollCount = 3;
+// Far more than the rest of an lseek() takes.
+constexpr uint64_t kSeekCpuTimeNs = 1'000'000;
 
 // Everything below runs in the child of a process with threads, and so must not allocate.
 
@@ -88,14 +102,31 @@ void CompleteSeeks(StopWatchdog::SharedState& state, int device) {
   }
 }
 
-// Returns false if an lseek() has prevented an extension.
-bool ExtendSizes(StopWatchdog::SharedState& state, int device) {
+// A caller that has its reply stays runnable until it has read the size.
+void CheckSeekCallers(StopWatchdog::SharedState& state) {
+  for (auto& node : state.GetUsedNodes()) {
+    uint64_t request_id = node.incomplete_seek_id;
+    if (request_id == 0 || node.seek_request_id != 0) continue;
+    const pid_t thread_id = node.seek_thread_id;
+    const auto time_ns = GetThreadState(thread_id) == 'R' ? GetCpuTimeNs(thread_id) : std::nullopt;
+    if (time_ns) {
+      if (std::exchange(node.observed_seek_id, request_id) != request_id)
+        node.initial_cpu_time_ns = *time_ns;
+      if (*time_ns < node.initial_cpu_time_ns + kSeekCpuTimeNs) continue;
+    }
+    node.incomplete_seek_id.compare_exchange_strong(request_id, 0);
+  }
+}
+
+// Returns false if an lseek() or a last page has prevented an extension.
+bool ExtendSizes(StopWatchdog::SharedState& state, int device, bool waits_for_pages) {
   bool is_complete = true;
   ++state.activity_count;
   for (auto& node : state.GetUsedNodes()) {
     const uint64_t size = node.extended_size;
     if (size == 0) continue;
-    if (node.seek_request_id != 0 ||
+    if (node.seek_request_id != 0 || node.incomplete_seek_id != 0 ||
+        (waits_for_pages && node.page_end != 0) ||
         TimePoint::clock::now() < node.seek_time.load() + kSeekCompletionDelay) {
       is_complete = false;
       continue;
@@ -110,6 +141,7 @@ bool ExtendSizes(StopWatchdog::SharedState& state, int device) {
 
 // This can wait for the mount, so it gets a process of its own.
 pid_t StartDroppingPages(StopWatchdog::SharedState& state, const WatchdogDescriptors& descriptors) {
+  state.is_dropping_last_pages = true;
   const pid_t process_id = fork();
   if (process_id != 0) return process_id;
   close(descriptors.device);
@@ -119,6 +151,7 @@ pid_t StartDroppingPages(StopWatchdog::SharedState& state, const WatchdogDescrip
       InvalidatePages(descriptors.device_clone, node.node_id, page_end, /*length=*/1);
     }
   }
+  state.is_dropping_last_pages = false;
   for (const auto& node : state.GetUsedNodes()) {
     if (node.node_id != 0) InvalidatePages(descriptors.device_clone, node.node_id);
   }
@@ -153,6 +186,7 @@ void FailNextRequest(StopWatchdog::SharedState& state, int device) {
   bool has_extended_sizes = false;
   for (pollfd end = {.fd = descriptors.lifetime}; poll(&end, 1, kPollPeriodMs) <= 0;) {
     if (!IsRunning(dropping_process_id)) dropping_process_id = 0;
+    CheckSeekCallers(state);
     // The mount can also run between two polls, and restore the sizes.
     const bool is_stopped = IsStopped(descriptors.mount_status);
     if (!is_stopped ||
@@ -163,7 +197,10 @@ void FailNextRequest(StopWatchdog::SharedState& state, int device) {
     if (!is_stopped || has_extended_sizes) continue;
     CompleteSeeks(state, descriptors.device);
     if (++stopped_count >= kStoppedPollCount) {
-      has_extended_sizes = ExtendSizes(state, descriptors.device);
+      // A process that is not runnable waits for a page that is being read, which has no zeros yet.
+      const bool is_dropping_pages = state.is_dropping_last_pages && HasMatchingThreadIds() &&
+                                     GetThreadState(dropping_process_id) == 'R';
+      has_extended_sizes = ExtendSizes(state, descriptors.device, is_dropping_pages);
     }
     // The first time precedes the extension, which would expose the zeros of a last page.
     if (stopped_count >= kStoppedPollCount - 1 && dropping_process_id == 0) {
@@ -209,6 +246,8 @@ absl::Status StopWatchdog::Start(int device) {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return absl::ErrnoToStatus(errno, "create a pipe");
   const FileDescriptor invalidation_read_end(ends[0]);
   FileDescriptor invalidation_write_end(ends[1]);
+  // The first call allocates.
+  std::ignore = HasMatchingThreadIds();
   process_id_ = fork();
   if (process_id_ == 0) {
     RunWatchdog(*state_, {device, clone.GetValue(), mount_status.GetValue(), read_end.GetValue(),
@@ -254,17 +293,21 @@ void StopWatchdog::RemoveNode(uint64_t node_id) {
   if (entry.empty()) return;
   state_->nodes[entry.mapped()].extended_size = 0;
   state_->nodes[entry.mapped()].page_end = 0;
+  state_->nodes[entry.mapped()].incomplete_seek_id = 0;
   state_->nodes[entry.mapped()].node_id = 0;
   state_->nodes[entry.mapped()].raised_size = 0;
   free_indexes_.push_back(entry.mapped());
 }
 
-bool StopWatchdog::BeginSeek(uint64_t node_id, uint64_t request_id, const struct stat& attributes) {
+bool StopWatchdog::BeginSeek(uint64_t node_id, uint64_t request_id, pid_t thread_id,
+                             const struct stat& attributes) {
   SharedNode* const node = FindNode(node_id);
   if (node == nullptr) return true;
   node->seek_attributes = attributes;
   // Either the watchdog sees this, or its activity is seen below.
   node->seek_request_id = request_id;
+  node->seek_thread_id = thread_id;
+  node->incomplete_seek_id = HasMatchingThreadIds() ? request_id : 0;
   const uint64_t count = state_->activity_count;
   if (count % 2 == 0 && count == state_->observed_activity_count) return true;
   node->seek_request_id = 0;
@@ -276,6 +319,14 @@ void StopWatchdog::EndSeek(uint64_t node_id) {
   if (node == nullptr) return;
   node->seek_time = TimePoint::clock::now();
   node->seek_request_id = 0;
+}
+
+bool StopWatchdog::HasIncompleteSeek(uint64_t node_id) {
+  const SharedNode* const node = FindNode(node_id);
+  if (node == nullptr || node->incomplete_seek_id == 0) return false;
+  // Only a watchdog that runs clears the request.
+  const char state = GetThreadState(process_id_).value_or('Z');
+  return state == 'R' || state == 'S' || state == 'D';
 }
 
 bool StopWatchdog::TakeActivity() {

@@ -18,7 +18,8 @@
 namespace rackfs {
 
 // lseek() returns the size that the kernel has when the caller runs again after its reply. The size
-// is not extended for this long after that reply.
+// is not extended until the caller has run, nor for this long after that reply, which must suffice
+// if /proc does not show the caller.
 inline constexpr Duration kSeekCompletionDelay = 180ms;
 
 // A second process that acts while the mount is stopped by a signal or a debugger, and so answers
@@ -56,11 +57,15 @@ class StopWatchdog {
   void SetNode(uint64_t node_id, uint64_t extended_size, std::optional<uint64_t> page_end);
   void RemoveNode(uint64_t node_id);
 
-  // Enclose the reply with `attributes` to the request `request_id` of an lseek(). If the mount
-  // stops in between, the process sends that reply before it extends the size. BeginSeek() returns
-  // false, and the reply must not be sent, if the process has been active since TakeActivity().
-  bool BeginSeek(uint64_t node_id, uint64_t request_id, const struct stat& attributes);
+  // Enclose the reply with `attributes` to the request `request_id` of an lseek() by `thread_id`.
+  // If the mount stops in between, the process sends that reply before it extends the size.
+  // BeginSeek() returns false, and the reply must not be sent, if the process has been active since
+  // TakeActivity().
+  bool BeginSeek(uint64_t node_id, uint64_t request_id, pid_t thread_id,
+                 const struct stat& attributes);
   void EndSeek(uint64_t node_id);
+  // Returns true if the caller of the last lseek() may not have read the size yet.
+  bool HasIncompleteSeek(uint64_t node_id);
 
   // Returns true if the process may have extended sizes since the last call.
   bool TakeActivity();
