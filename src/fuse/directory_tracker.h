@@ -47,6 +47,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   // While kProbeDirectoryName is cached, a probe does not need the lock of the root directory.
   void CacheProbeDirectory();
+  void RecordProbeDirectoryEviction() { has_probe_directory_ = false; }
   // Returns true while that lookup runs, unless it is older than `max_age`.
   bool IsCachingProbeDirectory(Duration max_age) const;
 

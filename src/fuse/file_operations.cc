@@ -487,7 +487,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   return absl::OkStatus();
 }
 
-absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   if (file->fh != kProbeHandleId) {
     Descriptor& descriptor = descriptors_.GetHandle(*file);
     absl::Status status;
@@ -508,11 +508,15 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t /*inode*/, fus
     }
     status.Update(release_status);
     RETURN_IF_ERROR(status);
-    // The probe that the open() has started would make an unmount fail with EBUSY.
-    if (descriptor.is_writable && tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout)) {
-      tasks_.StartTask([this, request] {
-        while (tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout) &&
-               tasks_.Sleep(kProbePollInterval)) {
+    // A probe that the open() or a truncation has started would make an unmount fail with EBUSY.
+    const auto has_probe = [this, inode,
+                            deadline = TimePoint::clock::now() + kKernelUpdateTimeout] {
+      return tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout) ||
+             (TimePoint::clock::now() < deadline && sizes_.HasRunningProbe(inode));
+    };
+    if (descriptor.is_writable && has_probe()) {
+      tasks_.StartTask([this, request, has_probe] {
+        while (has_probe() && tasks_.Sleep(kProbePollInterval)) {
         }
         fuse_reply_err(request, 0);
       });

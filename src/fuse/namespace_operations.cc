@@ -113,7 +113,12 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
 }
 
 absl::Status FileSystem::ForgetInode(fuse_req_t request, fuse_ino_t inode, uint64_t lookup_count) {
-  if (inode == NodeTable::kProbeNodeId) probe_.SetDirectoryCached(false);
+  if (inode == NodeTable::kProbeNodeId) {
+    probe_.SetDirectoryCached(false);
+    tracker_->RecordProbeDirectoryEviction();
+    // Without an open file, the lookup could make an unmount fail.
+    if (!open_files_->IsEmpty()) tracker_->CacheProbeDirectory();
+  }
   ForgetLookups(inode, lookup_count);
   fuse_reply_none(request);
   return absl::OkStatus();

@@ -51,6 +51,9 @@ std::vector<std::string> ListMountPaths(dev_t device) {
   return paths;
 }
 
+// This link belongs to the descriptor table of the main thread.
+std::string GetClonePath(int descriptor) { return absl::StrFormat("/proc/self/fd/%d", descriptor); }
+
 }  // namespace
 
 std::string KernelProbe::GetNodePath(uint64_t node_id) {
@@ -60,18 +63,30 @@ std::string KernelProbe::GetNodePath(uint64_t node_id) {
 void KernelProbe::StartProbe(const std::string& path, ProbeCall call,
                              std::function<void(absl::StatusOr<uint64_t>)> callback) {
   auto task = [=, this, callback = std::move(callback)] {
-    {
-      const MutexLock lock(mutex_);
-      thread_ids_.insert(gettid());
-    }
-    callback(ReadSize(path, call));
-    const MutexLock lock(mutex_);
-    thread_ids_.erase(gettid());
+    RunAsProbe([&] { callback(ReadSize(path, call)); });
   };
   if (call == ProbeCall::kHoldInode) {
     tasks_.StartLongTask(std::move(task));
   } else {
     tasks_.StartTask(std::move(task));
+  }
+}
+
+void KernelProbe::RunAsProbe(absl::FunctionRef<void()> call) {
+  {
+    const MutexLock lock(mutex_);
+    thread_ids_.insert(gettid());
+  }
+  call();
+  const MutexLock lock(mutex_);
+  thread_ids_.erase(gettid());
+}
+
+void KernelProbe::PinDirectory(int clone_descriptor) {
+  if (!DetachDescriptorTable()) return;
+  const PrivateDescriptor directory(
+      AT_FDCWD, GetClonePath(clone_descriptor) + "/" + kProbeDirectoryName, O_PATH);
+  while (clone_descriptor_ >= 0 && tasks_.Sleep(kMountTableCheckInterval)) {
   }
 }
 
@@ -92,6 +107,8 @@ void KernelProbe::KeepClone(BackgroundTasks& tasks, std::function<bool()> is_nee
       open_tree(AT_FDCWD, GetMountPath().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   if (!table.IsValid() || !clone.IsValid()) return;
   clone_descriptor_ = clone.GetValue();
+  tasks_.StartLongTask(
+      [this, descriptor = clone.GetValue()] { RunAsProbe([&] { PinDirectory(descriptor); }); });
   tasks.StartTask([this, &tasks, table = std::move(table), clone = std::move(clone),
                    is_needed = std::move(is_needed)] {
     bool is_mounted = !ListMountPaths(device_).empty();
@@ -105,10 +122,7 @@ void KernelProbe::KeepClone(BackgroundTasks& tasks, std::function<bool()> is_nee
 
 std::vector<std::string> KernelProbe::ListOtherPaths() const {
   std::vector<std::string> paths = ListMountPaths(device_);
-  // This link belongs to the descriptor table of the main thread.
-  if (const int clone = clone_descriptor_; clone >= 0) {
-    paths.push_back(absl::StrFormat("/proc/self/fd/%d", clone));
-  }
+  if (const int clone = clone_descriptor_; clone >= 0) paths.push_back(GetClonePath(clone));
   return paths;
 }
 

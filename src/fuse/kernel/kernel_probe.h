@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "fuse/background_tasks.h"
@@ -46,7 +47,8 @@ class KernelProbe {
   // has been covered or lazily unmounted. Unlike a descriptor of the mount, the clone does not make
   // an unmount fail, but the session does not end before its release. That follows once the mount
   // has left the mount table and `is_needed` returns false, or when `tasks` stop. Their threads
-  // must share the descriptors of the process.
+  // must share the descriptors of the process. Through the clone, it also keeps the probe directory
+  // from being evicted.
   void KeepClone(BackgroundTasks& tasks, std::function<bool()> is_needed);
 
   // The paths of this class begin with "/", which is the root of the mount.
@@ -73,6 +75,9 @@ class KernelProbe {
   void Stop() { tasks_.Stop(); }
 
  private:
+  void RunAsProbe(absl::FunctionRef<void()> call);
+  // Returns once the clone is released.
+  void PinDirectory(int clone_descriptor);
   absl::StatusOr<uint64_t> ReadSize(const std::string& relative_path, ProbeCall call);
   std::string GetMountPath();
   // Returns the paths that may lead to the mount if the last one does not.

@@ -467,6 +467,12 @@ uint64_t KernelSizes::GetExtensionSequence(uint64_t file_id) {
   return file == nullptr ? 0 : file->extension_sequence;
 }
 
+bool KernelSizes::HasRunningProbe(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  const Node& node = nodes_[node_id];
+  return node.has_locking_probe || node.lockless_probe_count > 0 || node.has_page_probe;
+}
+
 bool KernelSizes::IsSynchronized(uint64_t file_id, uint64_t skipped_node_id) {
   const MutexLock lock(mutex_);
   const File* const file = FindFile(file_id);

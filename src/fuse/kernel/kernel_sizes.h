@@ -178,6 +178,8 @@ class KernelSizes {
   // Returns a value that changes when an extension begins or ends.
   uint64_t GetExtensionSequence(uint64_t file_id);
 
+  bool HasRunningProbe(uint64_t node_id);
+
   bool IsSynchronized(uint64_t file_id, uint64_t skipped_node_id);
   // Waits until each open node of the file has had a size that was current after the call began.
   // After an error, no read ends at a size that a change of this mount has outdated.

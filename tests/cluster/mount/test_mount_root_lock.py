@@ -4,19 +4,34 @@ import ctypes
 import os
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
-from local_cluster import COMMAND_TIMEOUT_SECONDS, CommandLine
-from mounts import open_descriptor, pause_process, run_abortable_mount, start_blocking_call
+from local_cluster import COMMAND_TIMEOUT_SECONDS, CommandLine, wait_until
+from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount_process,
+                    start_blocking_call)
+from test_mount_expiry import has_extended_size
+from test_mount_write_offsets import pause_processes
 
 pytestmark = pytest.mark.root
 
 MS_REMOUNT = 32
 # kWriteSizeTimeout, less a margin for the part of it that precedes the measurement.
 STALL_SECONDS = 9
+
+
+def has_pinned_probe_directory(process):
+    with suppress(OSError):
+        return any(os.readlink(bytes(link)) == b"/\xff"
+                   for link in Path(f"/proc/{process.pid}/task").glob("*/fd/*"))
+    return False
+
+
+def evict_dentries(root):
+    assert ctypes.CDLL(None).mount(None, bytes(root), None, MS_REMOUNT, None) == 0
 
 
 def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
@@ -31,7 +46,8 @@ def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
     with (client.start_command("truncate", "/data/file", "--size=200",
                                stdin=subprocess.PIPE) as truncation,
           ExitStack() as stack, ThreadPoolExecutor() as executor,
-          run_abortable_mount(cluster, root, "--path=/data")):
+          run_abortable_mount(cluster, root, "--path=/data") as process):
+        wait_until(lambda: has_pinned_probe_directory(process))
         descriptor = stack.enter_context(open_descriptor(root / "file", os.O_WRONLY))
         with ExitStack() as pauses:
             for server in servers:
@@ -39,7 +55,7 @@ def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
             os.pwrite(descriptor, b"1", 0)
             sync = start_blocking_call(executor, os.fsync, descriptor)
             if evicts_dentries:
-                assert ctypes.CDLL(None).mount(None, bytes(root), None, MS_REMOUNT, None) == 0
+                evict_dentries(root)
             rename = start_blocking_call(executor, os.rename, root / "file", root / "renamed")
             truncation.communicate(b"\n", timeout=COMMAND_TIMEOUT_SECONDS)
         start_time = time.monotonic()
@@ -51,13 +67,32 @@ def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
     return elapsed_seconds
 
 
-def test_fsync_does_not_wait_for_a_rename(cluster, tmp_path):
-    assert measure_fsync_beside_a_rename(cluster, tmp_path / "mount",
-                                         evicts_dentries=False) < STALL_SECONDS
+@pytest.mark.parametrize("evicts_dentries", [False, True], ids=["cached", "evicted"])
+def test_fsync_does_not_wait_for_a_rename(cluster, tmp_path, evicts_dentries):
+    seconds = measure_fsync_beside_a_rename(cluster, tmp_path / "mount", evicts_dentries)
+    assert seconds < STALL_SECONDS
 
 
-def test_fsync_beside_a_rename_completes_after_an_eviction(cluster, tmp_path):
-    measure_fsync_beside_a_rename(cluster, tmp_path / "mount", evicts_dentries=True)
+def append_after_an_eviction(cluster, root):
+    """Returns the error of an append in an outage, in which a lookup keeps the root locked."""
+    masters = cluster.get_nodes(role="master")
+    with (ThreadPoolExecutor() as executor,
+          open_descriptor(root / "log", os.O_CREAT | os.O_RDWR | os.O_APPEND) as descriptor):
+        with pause_processes(masters):
+            start_blocking_call(executor, os.path.exists, root / "other")
+            evict_dentries(root)
+            wait_until(lambda: has_extended_size(descriptor))
+            append = executor.submit(os.write, descriptor, b"line")
+            wait([append], timeout=0.5)
+        return append.exception()
+
+
+def test_append_waits_in_an_outage_after_an_eviction(memory_cluster, tmp_path):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with run_mount_process(memory_cluster, tmp_path / "mount") as process:
+        wait_until(lambda: has_pinned_probe_directory(process))
+        assert append_after_an_eviction(memory_cluster, tmp_path / "mount") is None
+    assert memory_cluster.read_file("/log") == b"line"
 
 
 def test_truncation_of_a_file_with_two_nodes_completes_beside_a_rename(cluster, tmp_path):
