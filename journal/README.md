@@ -8,6 +8,7 @@ current product.
 
 ## Measurements and reviews
 
+- [Where the time goes with 12,000 chunkservers](where-the-time-goes.md)
 - [The benchmark of the main job](main-job-benchmark.md)
 - [Single transfers, popular files and overload in the main job](main-job-scenarios.md)
 - [The main job on 100 machines](hundred-machines.md)
@@ -47,6 +48,7 @@ current product.
 - [Wear of the masters' disks](master-disk-wear.md)
 - [Tens of thousands of clients](many-clients.md)
 - [Leader handover and flapping servers](leader-handover.md)
+- [Feature level 5, and the end of service at level 3](serving-levels-4-and-5.md)
 
 ## Metadata
 
@@ -80,6 +82,7 @@ current product.
 - [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
 - [The main job on oversubscribed uplinks](oversubscribed-uplinks.md)
 - [Salvaging intact data](salvage.md)
+- [One rule for leaving a stripe](stripe-release.md)
 
 ## Chunkservers and disks
 
@@ -123,6 +126,8 @@ current product.
 - [Where the time of a single write goes](single-writes.md)
 - [What a mirror needs from the masters](mirroring.md)
 - [Superseded writers](superseded-writers.md)
+- [Which files a mirror owns, and when it publishes](mirror-ownership-and-publication.md)
+- [Recovering a tree from a `--no-purge` key](tree-recovery.md)
 
 ## Gateways
 
@@ -156,3 +161,4 @@ current product.
 - [Metrics endpoint and dashboard](dashboard.md)
 - [Reports that are never better than the disks](true-reports.md)
 - [Team removal, read-only keys and repeated backups](team-lifecycle.md)
+- [One computation of what the data survives](safety-census.md)

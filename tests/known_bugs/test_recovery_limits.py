@@ -154,7 +154,7 @@ def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(clust
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired(cluster):
     cluster.program = [get_release_binary("0.2.0")]
-    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=1", "--masters=5",
+    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=1",
                         settings={"gc.deletion_delay": "1h", "scrub.period": "5s",
                                   "compaction.interval": "200ms"})
     content = generate_bytes(MIB)
