@@ -262,6 +262,20 @@ TEST_P(StripeReleaseTest, ClusterWithoutSpaceRemovesOnlyTheStripesThatMakeRoom) 
   EXPECT_OK(WriteFile("/new"));
 }
 
+TEST_P(StripeReleaseTest, PurgeMakesRoomWhileOnlyOneZoneHasSpace) {
+  options_.rack_count = 7;
+  options_.zone_count = 3;
+  StartWithEncodedFiles(120);
+  Nodes full_nodes = SelectNodes();
+  std::erase_if(full_nodes, [&](auto* node) { return node->zone == SelectNodes().front()->zone; });
+  SetUsedPercent(SelectNodes(), 10);
+  SetUsedPercent(full_nodes, 97);
+  ASSERT_TRUE(FetchStatus().has_too_few_zones());
+  for (int index = 0; index < 120; index += 2) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  EXPECT_OK(WriteFile("/new"));
+}
+
 TEST_P(StripeReleaseTest, CompactedColdChunkOfTheBackupIsRebuilt) {
   options_.master.compaction_interval = 2s;
   StartWithColdFiles(12);
