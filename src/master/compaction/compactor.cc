@@ -23,6 +23,10 @@ constexpr size_t kDisksPerJob = 4;
 constexpr uint64_t kMaxBatchDivisor = 64;
 // Shared extents of damaged chunks may take this fraction of the writable space in one pass.
 constexpr uint64_t kSalvageSpaceDivisor = 100;
+// The concurrent copies of cold data may take this fraction, which leaves room for their parity.
+constexpr uint64_t kColdSpaceDivisor = 4;
+// An encoder stores all parity members of a cold stripe on its disk at first.
+constexpr uint64_t kMaxColdParityCount = 8;
 
 // Keeps the search of a large namespace at a few percent of the event loop.
 constexpr Duration kPausePerSlice = 10ms;
@@ -180,6 +184,7 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   // The chunks of concurrent cold jobs share their stripes.
   const size_t job_count = is_cold_ ? kMaxJobCount : disk_count / kDisksPerJob;
   co_await jobs_.WaitForCapacity(std::clamp<size_t>(job_count, 1, kMaxJobCount));
+  if (is_cold_ && !co_await ReserveColdSpace(term, batch.byte_count)) co_return;
   // Later jobs would take the remaining space without completing the chunks of the failed one.
   if (is_out_of_space_) co_return;
   while (GetCompactionRateFraction(term) == 0) {
@@ -191,6 +196,21 @@ Task<> Compactor::StartJob(LeaderTerm& term, Batch batch) {
   if (batch.byte_count > ComputeCopyLimit(context)) co_return;
   copied_bytes_ += batch.byte_count;
   jobs_.Spawn(RunJob(term, std::move(batch)));
+}
+
+Task<bool> Compactor::ReserveColdSpace(LeaderTerm& term, uint64_t byte_count) {
+  if (byte_count > remaining_cold_bytes_) co_await jobs_.Join();
+  const LeaderContext& context = term.GetContext();
+  if (!context.IsActive()) co_return false;
+  if (jobs_.GetRunningCount() == 0) {
+    const uint64_t writable_bytes = ComputeWritableBytes(context);
+    remaining_cold_bytes_ = writable_bytes / kColdSpaceDivisor;
+    max_cold_job_bytes_ = writable_bytes * kReplicaCount / kMaxColdParityCount /
+                          std::max<size_t>(context.GetCatalog().GetWritableDisks().size(), 1);
+  }
+  if (byte_count > std::min(remaining_cold_bytes_, max_cold_job_bytes_)) co_return false;
+  remaining_cold_bytes_ -= byte_count;
+  co_return true;
 }
 
 Task<> Compactor::RunJob(LeaderTerm& term, Batch batch) {

@@ -65,6 +65,9 @@ class Compactor {
 
   // Waits until compaction may use bandwidth and a job slot is free.
   Task<> StartJob(LeaderTerm& term, Batch batch);
+  // Waits for the running jobs if they have used up their space. Returns false if the copy
+  // could not be encoded for lack of space.
+  Task<bool> ReserveColdSpace(LeaderTerm& term, uint64_t byte_count);
   Task<> RunJob(LeaderTerm& term, Batch batch);
 
   Runtime& runtime_;
@@ -77,6 +80,10 @@ class Compactor {
   // A job of the current pass has failed for lack of space.
   bool is_out_of_space_ = false;
   bool has_completed_job_ = false;
+  // What further jobs may copy before the running ones have ended.
+  uint64_t remaining_cold_bytes_ = 0;
+  // The longest chunk for whose parity an average disk has room.
+  uint64_t max_cold_job_bytes_ = 0;
   // Doubles after each pass in which no batch fitted.
   uint64_t batch_divisor_ = 1;
   // The bytes of the running and the completed jobs since the backup at `backup_log_index_`.

@@ -264,7 +264,17 @@ std::optional<uint64_t> ColdEncoder::AdmitParity(std::span<const ColdPlan> plans
       plans.front().replaced_stripe_id != 0
           ? term_.GetParityCensus().GetTotals().held_bytes
           : classes_.status.bytes_to_reduce() / code.data_count * code.parity_count;
-  if (!throttle_.HasSpace((parity_bytes + waiting_bytes) / kReplicaCount)) return std::nullopt;
+  const uint64_t byte_count = (parity_bytes + waiting_bytes) / kReplicaCount;
+  // Replacements and compaction free more than they take, so one job at a time may use all the
+  // space.
+  const bool may_use_all_space =
+      jobs_.GetRunningCount() == 0 &&
+      (plans.front().replaced_stripe_id != 0 ||
+       std::ranges::any_of(plans.front().members, &ColdPlan::Member::is_required));
+  if (!throttle_.HasSpace(byte_count) &&
+      !(may_use_all_space && byte_count <= term_.GetWritableSpace().byte_count)) {
+    return std::nullopt;
+  }
   return parity_bytes / kReplicaCount;
 }
 
