@@ -38,8 +38,12 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
                                        kMaxVacancyAge - 24h - settings.trash_lifetime) {
       return false;
     }
+    // A vacant member of a later stripe may be from one that the backup contains. After a
+    // restore, absent ones are gone for good.
     may_be_in_backup |=
-        !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index();
+        !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index() ||
+        (stripe->vacancy_unix_ms && backup.start_log_index() != 0 &&
+         term.GetTracker().GetStripeOutages().CountAbsentMembers(stripe->stripe_id) == 0);
     for (const ChunkId chunk_id : stripe->chunk_ids) {
       if (state.GetChunks().GetOwner(chunk_id) == kStripeOwner)
         held_bytes += state.GetChunks().FindChunk(chunk_id)->length;
@@ -63,6 +67,12 @@ absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
     if (stripe == nullptr) {
       return absl::AbortedError(
           absl::StrFormat("stripe was aborted: stripe_id=%d", commit.stripe_id()));
+    }
+    // Repair and moves ignore pending stripes.
+    if (stripe->IsCold() && !IsIntact(term.GetContext(), *stripe)) {
+      return absl::AbortedError(absl::StrFormat(
+          "a cold stripe has lost a member or its spread since its start: stripe_id=%d",
+          commit.stripe_id()));
     }
     chunk_ids.insert(stripe->GetDataChunkIds().begin(), stripe->GetDataChunkIds().end());
     storage_class = stripe->storage_class;

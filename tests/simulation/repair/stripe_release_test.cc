@@ -313,6 +313,46 @@ TEST_P(StripeReleaseTest, CompactedFileStaysInAColdStripe) {
   EXPECT_TRUE(ReadText(GetPath(0)) == content_.GetView().substr(0, kMiB / 4));
 }
 
+TEST_P(StripeReleaseTest, ColdCompactionWaitsForRoomForItsParity) {
+  if (GetParam() < kFeatureLevel5) GTEST_SKIP() << "the copies do not wait for parity";
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 4;
+  options_.master.compaction_interval = 5s;
+  StartWithColdFiles(120);
+  // About 20 chunks remain writable.
+  for (const ServerNode* node : SelectNodes()) {
+    SimulatedDisk& disk = *node->disks.front();
+    disk.GetConditions().capacity_bytes = disk.GetUsedBytes() * 104 / 100 + 4 * kMiB;
+  }
+  // All chunks become sparse before the next pass.
+  SetRebalanceRate(0);
+  for (const std::string& path : chunk_ids_ | std::views::keys)
+    ASSERT_OK(client_.RunTask(client_.core->Truncate(path, kMiB / 3)));
+  GetWorld().RunFor(15s);
+  const uint64_t initial_bytes = FetchStatus().available_file_bytes();
+  SetRebalanceRate(1);
+  GetWorld().RunFor(1min);
+  ASSERT_GE(FetchStatus().available_file_bytes(), initial_bytes * 9 / 10);
+
+  // That makes about 60 chunks writable, which suffices for a few jobs at a time.
+  for (const ServerNode* node : SelectNodes())
+    node->disks.front()->GetConditions().capacity_bytes += 8 * kMiB;
+  EXPECT_TRUE(WaitForStatus(
+      [](const auto& status) { return status.available_file_bytes() > 85 * kMiB; }, 10min));
+}
+
+TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossTwoReplacements) {
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  for (const auto& [first_index, end_index] : {std::pair(1, 5), std::pair(5, 16)}) {
+    for (int index = first_index; index < end_index; ++index) PurgeFile(index);
+    GetWorld().RunFor(1min);
+    ASSERT_TRUE(GetState().GetStripes().GetVacancies().empty());
+  }
+  for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
+}
+
 TEST_P(StripeReleaseTest, HeldColdChunkKeepsItsStripeOnlyUntilTheNextBackup) {
   options_.master.compaction_interval = 2s;
   StartWithColdFiles(12);
