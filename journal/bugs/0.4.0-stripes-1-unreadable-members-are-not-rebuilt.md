@@ -15,6 +15,9 @@ The return of another member ends a backoff, which can last 10 min.
 **Options.** Declaring a hung disk dead would also end the copies from it, which are the only source of an undecodable stripe, so those copies still run beside the rebuild.
 In the first version, each restart of an evacuated server could cause a rebuild that crowded the stripe, after which the old replica was trimmed. Such a rebuild now needs a disk within the limits.
 
-**Test.** `AbsentMemberTest`, five cases that fail without the fix.
+**Gap in the first version.** In one of about 60 simulated seeds, a model that checked margins saw no rebuild start: the copies from the blocked servers occupied the only destinations,
+and a rebuild at a safe margin yields to queued repairs. While the stripe can be decoded, those copies now have the lowest priority, and none starts while a rebuild waits.
+
+**Test.** `AbsentMemberTest`, whose cases for this bug fail without the fix.
 
 **Cost.** The restart of a server during its drain causes rebuilds, which read k bytes for each byte.

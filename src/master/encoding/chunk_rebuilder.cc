@@ -275,9 +275,7 @@ DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count,
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
     const DiskIndex disk = replica.disk_index;
     const DiskView& view = context_.GetCatalog().GetDisk(disk);
-    const bool is_failing =
-        view.condition != DiskCondition::kHealthy && !view.is_reconciling && !view.is_source_only;
-    if (view.IsReadable() && (includes_failing_disks || !is_failing) &&
+    if (view.IsReadable() && (includes_failing_disks || !view.IsFailingSource()) &&
         std::ranges::count(disks, disk) == 0) {
       disks.push_back(disk);
     }

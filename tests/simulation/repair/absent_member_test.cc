@@ -59,6 +59,18 @@ TEST_F(AbsentMemberTest, MembersBehindBlockedPortsAreRebuilt) {
   ExpectContent();
 }
 
+TEST_F(AbsentMemberTest, CopiesFromBlockedPortsLeaveTheOnlyDestinationToTheRebuild) {
+  StartColdCluster(12);
+  Nodes full_nodes = SelectNodes();
+  full_nodes.pop_back();
+  FillDisks(full_nodes);
+  BlockPorts(SelectNodes("chunkserver0-"));
+  ASSERT_TRUE(WaitForMargin(4));
+
+  EXPECT_TRUE(
+      WaitForStatus([](const auto& status) { return !status.cold().has_min_margin(); }, 4min));
+}
+
 TEST_F(AbsentMemberTest, DrainOfAStoppedServerRebuildsItsMemberBeforeTheDeadTimeout) {
   options_.master.control.dead_timeout = 1h;
   StartColdCluster();

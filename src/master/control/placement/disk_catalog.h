@@ -74,6 +74,11 @@ struct DiskView {
   // Stripes count the chunkservers of one host as one server, because they fail together.
   uint32_t GetHost() const { return host.value_or(server); }
   bool IsReadable() const { return is_reachable || is_source_only; }
+  // A fetch is possible, but will probably time out.
+  bool IsFailingSource() const {
+    return is_reachable && condition != DiskCondition::kHealthy && !is_reconciling &&
+           !is_source_only;
+  }
   bool IsMember() const { return condition < DiskCondition::kDead && !is_draining; }
   bool IsInService() const { return condition == DiskCondition::kHealthy && !is_draining; }
   bool IsWritable() const { return IsInService() && !is_full; }

@@ -14,7 +14,7 @@
 namespace rackfs {
 
 // Ordered from most to least urgent. kLostChunk repeats an attempt for which all sources together
-// did not suffice.
+// did not suffice, or reads a failing disk although the chunk can be decoded.
 enum class RepairPriority : uint8_t {
   kLastReplica,
   kRepair,

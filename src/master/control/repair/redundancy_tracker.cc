@@ -303,6 +303,9 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
     assessment.request->preferred_destination.reset();
   }
+  // Such copies would hold the rates of their destinations until they time out.
+  if (assessment.request && IsRebuildPreferred(chunk_id))
+    assessment.request->priority = RepairPriority::kLostChunk;
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
   if (record->is_single_copy && !busy_chunk_ids_.contains(chunk_id)) {
     if (assessment.request && !is_waiting) PlaceSingleCopy(chunk_id, assessment.request);
@@ -432,6 +435,17 @@ ChunkAssessment RedundancyTracker::ComputeAssessment(ChunkId chunk_id) const {
     assessment.request->link_percent = EstimateLinkPercent(length, history.file_bytes);
   }
   return assessment;
+}
+
+bool RedundancyTracker::IsRebuildPreferred(ChunkId chunk_id) const {
+  const auto member = stripe_outages_.GetMembers().find(chunk_id);
+  return member != stripe_outages_.GetMembers().end() &&
+         stripe_outages_.CountAbsentMembers(member->second.stripe_id) <=
+             member->second.parity_count &&
+         IsChunkAbandoned(chunk_id) &&
+         std::ranges::any_of(context_.GetChunks().GetReplicas(chunk_id), [&](Replica replica) {
+           return context_.GetCatalog().GetDisk(replica.disk_index).IsFailingSource();
+         });
 }
 
 bool RedundancyTracker::IsSlowInPlace(const RepairRequest& request) const {

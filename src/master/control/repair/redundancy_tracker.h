@@ -104,6 +104,8 @@ class RedundancyTracker {
   // Chooses the destination of a copy of a chunk with the copy count one. Clears a request that is
   // no repair and has none that keeps the spread.
   void PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRequest>& request);
+  // True if the rebuilder can decode the chunk, and a copy would have to read a failing disk.
+  bool IsRebuildPreferred(ChunkId chunk_id) const;
   bool IsSlowInPlace(const RepairRequest& request) const;
   void UpdateQueue(ChunkId chunk_id, uint32_t length, const std::optional<RepairRequest>& request);
 

@@ -132,7 +132,7 @@ RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
   const double repair = GetRateFraction(policy.has_repair_rate(), policy.repair_rate());
   if (dependencies_.monitor.IsRepairHeld()) return {repair, 0, 0, 0, 0, repair};
   const double move = GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
-  if (is_rebuild_waiting_) return {repair, repair, move, 0, 0, repair};
+  if (is_rebuild_waiting_) return {repair, repair, move, 0, 0, 0};
   return {repair, repair, move, move, move, repair};
 }
 
