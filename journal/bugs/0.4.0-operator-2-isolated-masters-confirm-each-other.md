@@ -6,7 +6,9 @@
 
 **Cause.** Each isolated master dropped its confirmation every 100 ms, and took it back every 50 ms from the view of the other.
 
-**Fix.** An isolated master neither reports nor adopts a confirmation, and ignores the views that it requested before its isolation ended.
+**Fix.** An isolated master reports no confirmation, and keeps its own only while a peer reports one. When it reaches a majority again, it drops that confirmation and ignores the views that it requested earlier.
+
+**Regression of the first version.** An isolated master adopted no confirmation at all, so a follower that reached only the leader refused queries. `WrongClockTest.MasterThatKnowsOnlyItsOwnClockSignsNoToken` showed that.
 
 **Options.** Clearing the stored views would miss a reply in flight. Testing the time at each use also covers a paused process that answers before its next refresh.
 

@@ -110,9 +110,9 @@ bool LivenessMonitor::IsHeardByPeer(ServerIndex server_index) const {
 }
 
 bool LivenessMonitor::HasConfirmedPeer() const {
-  return !IsIsolated() && std::ranges::any_of(peer_views_, [&](const auto& entry) {
+  return std::ranges::any_of(peer_views_, [&](const auto& entry) {
     const std::optional<proto::ConfirmedHistory>& history = entry.second.confirmed_history;
-    return history && entry.second.request_time > isolation_time_ &&
+    return history && (IsIsolated() || entry.second.request_time > isolation_time_) &&
            entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
            history->history_id() == context_.GetClusterState().GetHistoryId() &&
            history->history_version() == context_.GetHistoryVersion();
@@ -170,7 +170,8 @@ int64_t LivenessMonitor::GetMonotonicMs() const {
 
 Task<> LivenessMonitor::RefreshPeriodically() {
   for (uint64_t refresh_count = 0;; ++refresh_count) {
-    CheckIsolation();
+    // A peer that reports a confirmation is not isolated itself.
+    if (IsIsolated() && !HasConfirmedPeer()) DropConfirmation();
     co_await CollectArrivals();
     const std::vector<MemberStatus> members = context_.GetLog().GetMemberStatuses();
     CombineViews(members);
@@ -188,8 +189,7 @@ bool LivenessMonitor::IsIsolated() const {
 }
 
 // The other masters may have committed changes without this one, and returned with old disks.
-void LivenessMonitor::CheckIsolation() {
-  if (!IsIsolated()) return;
+void LivenessMonitor::DropConfirmation() {
   isolation_time_ = runtime_.GetTime();
   isolation_listening_time_ = listening_time_ + 1ns;
   RestoreEvidence& evidence = context_.GetRestoreEvidence();
@@ -354,8 +354,10 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     fresh_views.push_back(&view->second);
   }
   const size_t majority = members.size() / 2 + 1;
-  CheckIsolation();
-  if (fresh_views.size() + 1 >= majority) majority_contact_time_ = runtime_.GetTime();
+  if (fresh_views.size() + 1 >= majority) {
+    if (IsIsolated()) DropConfirmation();
+    majority_contact_time_ = runtime_.GetTime();
+  }
   AdoptPeerSilences(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
   UpdateUnreliableServers(fresh_views, majority);

@@ -108,7 +108,7 @@ class LivenessMonitor {
   HeartbeatReceiver& GetReceiver() { return receiver_; }
 
   // True if a server quorum has confirmed the current history of this master to a running peer.
-  // A report from before the end of this master's last isolation does not count.
+  // Once an isolation of this master has ended, the reports from before its end do not count.
   bool HasConfirmedPeer() const;
   // True if this master is confirmed, but the last view of the peer `name` was not. Such a peer
   // would serve nothing as the leader, for example because it receives no heartbeats.
@@ -140,7 +140,7 @@ class LivenessMonitor {
 
   Task<> RefreshPeriodically();
   bool IsIsolated() const;
-  void CheckIsolation();
+  void DropConfirmation();
   Task<> CollectArrivals();
   void StoreArrival(HeartbeatReceiver::Arrival arrival);
   // Accounts for the interval between the stored arrival of the server and `arrival`.
