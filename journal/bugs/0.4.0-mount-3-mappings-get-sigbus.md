@@ -13,3 +13,6 @@ the first page that is being read, and from serving the last page under an exten
 **Tests.** `test_mount_sendfile.py`. `test_program_maps_its_input` fails with 0.4.0, and the tests of `sendfile` fail with its `--allow-mmap`.
 
 **Cost.** An expiry starts a short thread for each mapped file. A read of a last page during an extension waits for a probe, and gets `SIGBUS` if no path leads to the mount.
+
+**Stress runs.** With a mapping of a growing file on the same mount, three runs of about 600,000 `sendfile` calls still returned zeros 0, 3 and 10 times. 0.4.0 with `--allow-mmap` did so in 172,069 of 806,966 calls.
+The cause of the remainder is inferred from the kernel's source and not established. The new default thus exposes a rare wrong answer again, and stays because the refusal killed ordinary programs in every run, one of them without an error status.
