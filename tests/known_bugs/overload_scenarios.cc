@@ -4,6 +4,7 @@
 
 #include "simulation/harness/control_fixture.h"
 #include "simulation/harness/open_loop_load.h"
+#include "simulation/harness/silent_rack_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -46,6 +47,18 @@ TEST_P(OverloadScenario, OneLinkLimitsManyDisks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadScenario, ::testing::Range(1, 25),
+                         ::testing::PrintToStringParamName());
+
+// Schedule N has the seed N / 5 + 1, and pauses rack N % 5.
+class SilentRackScenario : public SilentRackTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(SilentRackScenario, SilentRackBesideReadersOnFullLinks) {
+  constexpr int kRackCount = 5;
+  seed_ = GetParam() / kRackCount + 1;
+  RecordProperty("max_wait_seconds", absl::StrCat(MeasureMaxWaitSeconds(GetParam() % kRackCount)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedules, SilentRackScenario, ::testing::Range(0, 100),
                          ::testing::PrintToStringParamName());
 
 }  // namespace
