@@ -7,6 +7,6 @@
 **Fix.** A directory or file is renamed only if all its content is what the source has at the new path. Otherwise each file moves by itself, and one that has grown is published as a copy that shares the data.
 Updating before the rename, the suggested fix, only moves the wrong content to the old path. The audit again requires a version of the same path.
 
-**Cost.** A renamed directory with one changed file takes requests for each file. A file that moved and grew counts twice against the quota until the run's deletions, and its prefix then goes to the trash.
+**Cost.** A renamed directory with one changed file takes requests for each file. The prefix of a file that moved and grew goes to the trash.
 
 **Test.** `test_failed_run_leaves_no_content_at_a_path_that_never_had_it`, and the audit's check `mirror`.

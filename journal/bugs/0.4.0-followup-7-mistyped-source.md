@@ -4,6 +4,8 @@
 
 **Cause.** Every successful run made its source the known one.
 
-**Fix.** `MirrorState::is_source_confirmed` is set only by a run that has passed `CheckMassDeletion()` with its deletions, or would have.
+**Fix.** A run without `--delete` that would have failed `CheckMassDeletion()` stores the number of files that it found (`earlier_file_count`), and later deletions are compared with that.
+
+The first fix stored only a flag. A model that tested it found that the mistyped source's own copies then diluted the ratio, and that one foreign file left the right source unconfirmed for good.
 
 **Test.** `test_run_without_delete_does_not_confirm_a_mistyped_source`.

@@ -93,6 +93,7 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
                                                  const FileLocation& location,
                                                  const std::optional<FileInfo>& original,
                                                  const PreparedContent& content,
+                                                 const std::function<absl::Status()>& make_room,
                                                  const TransferOptions& options) {
   PublishOptions target = {
       .path = MakeRelativePath(location.directory_id, location.name),
@@ -111,12 +112,17 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
     sources.push_back({FileReference::FromId(part.file_id), {0, part.length}, part.version});
   }
   Client& client = small_file_clients_.SelectClient();
-  if (const uint64_t staging_file_id = content.staged.file_id; staging_file_id != 0) {
-    absl::StatusOr<FileInfo> copy = client.Concatenate(sources, target, {staging_file_id}).Get();
-    DiscardIfFull(copy.status(), staging_file_id);
+  if (!sources.empty()) {
+    std::vector<uint64_t> discarded_ids;
+    if (content.staged.file_id != 0) discarded_ids.push_back(content.staged.file_id);
+    absl::StatusOr<FileInfo> copy = client.Concatenate(sources, target, discarded_ids).Get();
+    if (GetReason(copy.status()) == ErrorReason::kQuotaExceeded && make_room) {
+      RETURN_IF_ERROR(make_room());
+      copy = client.Concatenate(sources, target, discarded_ids).Get();
+    }
+    if (!discarded_ids.empty()) DiscardIfFull(copy.status(), content.staged.file_id);
     return copy;
   }
-  if (!sources.empty()) return client.Concatenate(sources, target).Get();
   if (file.size == 0) return client.WriteFile(target, Buffer()).Get();
 
   BlockingExecutor executor(ClientLoop::FromClient(client_), options.stop_token);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -60,11 +61,13 @@ class FileCopier {
   absl::StatusOr<ContentPart> FindStagedContent(const FileInfo& file, uint64_t offset,
                                                 uint64_t hole_bytes);
 
-  // Publishes a copy of `file` at `path`, which must still have `original`, or nothing.
+  // Publishes a copy of `file` at `path`, which must still have `original`, or nothing. Calls
+  // `make_room`, unless it is empty, before a second attempt to meet the quota.
   absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const std::string& path,
                                        const FileLocation& location,
                                        const std::optional<FileInfo>& original,
                                        const PreparedContent& content,
+                                       const std::function<absl::Status()>& make_room,
                                        const TransferOptions& options);
   // Appends `staged`, if it has a length, to `original`, which is at `location`. The caller then
   // renames it if `final_location` differs.

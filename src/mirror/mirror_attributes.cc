@@ -34,7 +34,7 @@ constexpr std::array kStateFields = {&MirrorState::source_history_id,
                                      &MirrorState::destination_version,
                                      &MirrorState::exclusion_crc32c,
                                      &MirrorState::deletes_extraneous,
-                                     &MirrorState::is_source_confirmed,
+                                     &MirrorState::earlier_file_count,
                                      &MirrorState::settled_version,
                                      &MirrorState::publishing_version,
                                      &MirrorState::run_id};
@@ -42,7 +42,7 @@ constexpr std::array kStateFields = {&MirrorState::source_history_id,
 constexpr size_t kFirstFormatFieldCount = 9;
 
 // The value is the format and the fields in hexadecimal, separated by spaces. A MirrorState has at
-// most 184 bytes, which is below kMaxMirrorAttributeBytes.
+// most 191 bytes, which is below kMaxMirrorAttributeBytes.
 template <typename Record, size_t FieldCount>
 std::string EncodeRecord(const Record& record,
                          const std::array<uint64_t Record::*, FieldCount>& fields) {
@@ -142,7 +142,8 @@ bool FileOrigin::IsUnchanged(const FileInfo& file) const {
 std::optional<MirrorState> MirrorState::FindInDirectory(const FileInfo& directory) {
   std::optional<MirrorState> state = FindRecord(directory, kMirrorStateAttribute, kStateFields);
   if (state && directory.attributes.at(kMirrorStateAttribute).starts_with('1')) {
-    state->is_source_confirmed = 1;
+    // Release 0.4.0 does not record an interrupted run.
+    state->publishing_version = state->source_version;
     state->settled_version = state->destination_version;
   }
   return state;

@@ -72,8 +72,9 @@ struct MirrorState {
   // The options that decide what is equal.
   uint64_t exclusion_crc32c = 0;
   uint64_t deletes_extraneous = 0;
-  // Zero if most files of the destination may be from another source.
-  uint64_t is_source_confirmed = 0;
+  // Nonzero if the source has displaced another one without deleting its files: the number of files
+  // that the destination had before, up to UINT32_MAX.
+  uint64_t earlier_file_count = 0;
   // At this version of the destination, each of its files was where the source had it.
   uint64_t settled_version = 0;
   // The version of the destination when the last run began to copy, or zero if it has succeeded.

@@ -72,9 +72,10 @@ absl::StatusOr<bool> RunCompletionPass(TreeRoot root, const MirrorOptions& optio
                    PublicationJournal::LoadJournal(root, state->publishing_version));
   if (!journal) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "%s is not one instant of its source, and only the source can complete it: the last "
-        "synchronization was the first one, failed for some files, used the key of another team, "
-        "or is older than staging.lifetime. What it has replaced or deleted is in the trash",
+        "%s is not one instant of its source, or not known to be, and only the source can complete "
+        "it: the last synchronization was the first one, failed for some files, used release 0.4.0 "
+        "or the key of another team, or is older than staging.lifetime. What it has replaced or "
+        "deleted is in the trash",
         root.path));
   }
   // The interrupted run must not change the tree during its comparison.

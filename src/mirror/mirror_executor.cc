@@ -11,6 +11,7 @@
 #include "client/write/small_file_writer.h"
 #include "common/constants.h"
 #include "common/status.h"
+#include "mirror/staging_keeper.h"
 
 namespace rackfs::mirror {
 namespace {
@@ -32,10 +33,12 @@ bool IsInterference(const absl::Status& status) {
 absl::Status MirrorExecutor::StageFiles(const MirrorPlan& plan,
                                         const PreparedContents* earlier_contents) {
   is_staged_ = true;
+  StagingKeeper keeper(client_);
   return VisitFiles(
       plan.files, /*transfers_data=*/true, [&](const PlannedFile& planned) -> absl::Status {
         ASSIGN_OR_RETURN(const PreparedContent content,
                          PrepareContent(planned, /*may_stream=*/false, earlier_contents));
+        if (content.staged.file_id != 0) keeper.AddFile(content.staged.file_id);
         const uint64_t file_id = source_tree_.FindFile(planned.path)->file_id;
         const MutexLock lock(mutex_);
         contents_[file_id] = content;
@@ -61,7 +64,7 @@ absl::Status MirrorExecutor::ExecutePlan(const MirrorPlan& plan) {
                                std::bind_front(&MirrorExecutor::CreateDirectory, this)));
   RETURN_IF_ERROR(VisitRenames(plan.directory_successors, &MirrorExecutor::CopyStorageRule));
   RETURN_IF_ERROR(VisitFiles(plan.files, /*transfers_data=*/!is_staged_,
-                             std::bind_front(&MirrorExecutor::CopyFile, this)));
+                             std::bind_front(&MirrorExecutor::CopyFile, this, std::cref(plan))));
   RETURN_IF_ERROR(GetEntryError());
   RETURN_IF_ERROR(VisitByDepth(plan.deleted_paths, /*is_deepest_first=*/true, delete_entry));
   RETURN_IF_ERROR(GetEntryError());
@@ -121,6 +124,10 @@ absl::Status MirrorExecutor::UpdateDirectory(const std::string& path) {
 }
 
 absl::Status MirrorExecutor::DeleteEntry(const std::string& path) {
+  {
+    const MutexLock lock(mutex_);
+    if (early_deleted_paths_.contains(path)) return absl::OkStatus();
+  }
   const FileInfo original = *destination_tree_.FindFile(path);
   RETURN_IF_ERROR(CheckVersion(path, original));
   RemoveOptions options = {.expected_file_id = original.file_id};
@@ -199,10 +206,18 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
     ASSIGN_OR_RETURN(const bool is_streamed, copier_.CanStreamFile(file));
     if (is_streamed) return content;
   }
-  const bool replaces_data = !is_appended && FindOriginalFile(planned.path).has_value();
+  const bool replaces_data = !is_appended && DisplacesEntry(planned.path);
   ASSIGN_OR_RETURN(content.staged, copier_.StageContent(file, content.base.length, planned.path,
                                                         replaces_data, MakeTransferOptions()));
   return content;
+}
+
+bool MirrorExecutor::DisplacesEntry(std::string path) const {
+  if (destination_tree_.FindFile(path)) return true;
+  while (!path.empty()) {
+    if (FindOriginalFile(path = GetParentPath(path))) return true;
+  }
+  return false;
 }
 
 bool MirrorExecutor::ChangesBase(const PlannedFile& planned, const PreparedContent& content) const {
@@ -211,7 +226,7 @@ bool MirrorExecutor::ChangesBase(const PlannedFile& planned, const PreparedConte
   return content.base.file_id == base.file_id && content.base.length == base.size;
 }
 
-absl::Status MirrorExecutor::CopyFile(const PlannedFile& planned) {
+absl::Status MirrorExecutor::CopyFile(const MirrorPlan& plan, const PlannedFile& planned) {
   const FileInfo file = *source_tree_.FindFile(planned.path);
   PreparedContent content;
   if (is_staged_) {
@@ -226,9 +241,19 @@ absl::Status MirrorExecutor::CopyFile(const PlannedFile& planned) {
     ASSIGN_OR_RETURN(copy, ChangeBase(planned, file, content.staged));
   } else {
     const bool is_streamed = content.base.length + content.staged.length < file.size;
+    // A file that has moved and grown must not need the quota for both paths.
+    std::function<absl::Status()> make_room;
+    if (std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder())) {
+      make_room = [&]() -> absl::Status {
+        RETURN_IF_ERROR(DeleteEntry(planned.base_path));
+        const MutexLock lock(mutex_);
+        early_deleted_paths_.insert(planned.base_path);
+        return absl::OkStatus();
+      };
+    }
     ASSIGN_OR_RETURN(copy,
                      copier_.PublishCopy(file, planned.path, GetLocation(planned.path),
-                                         FindOriginalFile(planned.path), content,
+                                         FindOriginalFile(planned.path), content, make_room,
                                          is_streamed ? MakeTransferOptions() : TransferOptions()));
   }
   if (copy.retain_until_unix_ms >= file.retain_until_unix_ms) return absl::OkStatus();

@@ -62,9 +62,11 @@ class MirrorExecutor {
   // Omits the base if the checksums refute an uncertain prefix.
   absl::StatusOr<PreparedContent> PrepareContent(const PlannedFile& planned, bool may_stream,
                                                  const PreparedContents* earlier_contents);
+  // True if a file at `path` replaces a file, or needs the deletion of a blocking entry.
+  bool DisplacesEntry(std::string path) const;
   // False if the file gets its content by a publication.
   bool ChangesBase(const PlannedFile& planned, const PreparedContent& content) const;
-  absl::Status CopyFile(const PlannedFile& planned);
+  absl::Status CopyFile(const MirrorPlan& plan, const PlannedFile& planned);
   absl::StatusOr<FileInfo> ChangeBase(const PlannedFile& planned, const FileInfo& file,
                                       const ContentPart& staged);
   TransferOptions MakeTransferOptions() const;
@@ -98,6 +100,7 @@ class MirrorExecutor {
   Mutex mutex_;
   absl::Status interference_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<std::string> failed_paths_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> early_deleted_paths_ ABSL_GUARDED_BY(mutex_);
   PreparedContents contents_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, uint64_t> created_directory_ids_ ABSL_GUARDED_BY(mutex_);
 };

@@ -294,7 +294,10 @@ class Planner {
       const Entry* source_entry = source_.FindEntry(path);
       const bool is_blocking = IsBlocking(path);
       if (!is_blocking && !(deletes_extraneous_ && IsAbsent(source_entry))) {
-        if (IsAbsent(source_entry) && !entry.is_directory) ++plan_.extraneous_file_count;
+        if (IsAbsent(source_entry) && !entry.is_directory &&
+            ownership_.IsReplaceable(source_, destination_, path)) {
+          ++plan_.extraneous_file_count;
+        }
         return;
       }
       if (kept_paths.contains(path)) {
@@ -305,6 +308,7 @@ class Planner {
       if (!entry.is_directory) {
         CheckReplaceable(path, *entry.DecodeFile());
         ++plan_.trashed_file_count;
+        ++plan_.deleted_file_count;
       }
       (is_blocking ? plan_.blocking_paths : plan_.deleted_paths).push_back(path);
       changed_directories_.insert(GetParentPath(path));

@@ -84,7 +84,9 @@ struct MirrorPlan {
   std::deque<std::string> unremovable_paths;
   // The files that are replaced or deleted.
   uint64_t trashed_file_count = 0;
-  // The further files that the plan would delete if it deleted the extraneous ones.
+  // Those of them that are deleted.
+  uint64_t deleted_file_count = 0;
+  // The further files that the plan would delete without a conflict, if it deleted extraneous ones.
   uint64_t extraneous_file_count = 0;
   // A changed or deleted file is the copy of one that precedes the last restore of the source.
   bool changes_copy_of_earlier_epoch = false;

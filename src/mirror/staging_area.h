@@ -28,10 +28,13 @@ class StagingArea {
   // Returns the files whose names `selects_file` accepts, or without it all.
   absl::StatusOr<std::vector<uint64_t>> ListFileIds(
       const std::function<bool(const std::string&)>& selects_file = {}) const;
+  // Leaves the files of another key, which one with `forbids_purge` cannot discard.
   absl::Status DiscardFiles(const std::vector<uint64_t>& file_ids) const;
 
  private:
   std::string GetKeyPrefix() const;
+  // Follows a name that another access key has taken.
+  std::string GetKeySuffix() const;
 
   const TreeRoot& destination_;
 };

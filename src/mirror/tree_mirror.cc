@@ -81,11 +81,7 @@ class MirrorPass {
     RETURN_IF_ERROR(CheckPlan(plan));
     if (options_.is_dry_run) return absl::OkStatus();
 
-    // Without deletions, a mistyped source succeeds and leaves the files of the right one.
-    state_.is_source_confirmed =
-        has_known_source_ || options_.delete_extraneous ||
-        (state_.source_version == 0 &&
-         CheckDisplacement(plan.trashed_file_count + plan.extraneous_file_count).ok());
+    state_.earlier_file_count = CountEarlierFiles(plan);
     // A restore of the source must be noticed even if this pass does not finish.
     const MirrorState start_state = has_current_epoch_ ? *stored : state_;
     state_.source_version = source.GetVersion();
@@ -275,7 +271,7 @@ class MirrorPass {
               .deletes_extraneous = options_.delete_extraneous};
     const std::optional<MirrorState> reverse_state = FindReverseState();
     if (reverse_state) {
-      has_known_source_ = reverse_state->is_source_confirmed != 0;
+      has_known_source_ = reverse_state->earlier_file_count == 0;
       is_recovered_ =
           reverse_state->destination_version >= std::max<uint64_t>(source_.epoch_start_version, 1);
       reverse_instant_ = MakeReverseInstant(*reverse_state, stored);
@@ -287,7 +283,8 @@ class MirrorPass {
     if (is_same_destination) state_.settled_version = stored->settled_version;
     if (stored->source_history_id != source_.history_id) return absl::OkStatus();
     const bool is_same_source = stored->source_directory_id == state_.source_directory_id;
-    has_known_source_ |= is_same_source && stored->is_source_confirmed != 0;
+    if (!has_known_source_) state_.earlier_file_count = stored->earlier_file_count;
+    has_known_source_ |= is_same_source;
     has_current_epoch_ = stored->source_epoch_start_version == source_.epoch_start_version;
     RETURN_IF_ERROR(CheckRestoreIsAccepted());
     if (has_current_epoch_ && is_same_source && is_same_destination &&
@@ -372,7 +369,15 @@ class MirrorPass {
                           AppendPathComponent(destination_.path, plan.unremovable_paths.front())));
     }
     if (options_.overwrite || options_.is_dry_run) return absl::OkStatus();
-    if (plan.conflicting_paths.empty()) return CheckDisplacement(plan.trashed_file_count);
+    if (plan.conflicting_paths.empty()) {
+      if (state_.earlier_file_count != 0) {
+        // The copies of a mistyped source must not count as files that stay.
+        RETURN_IF_ERROR(CheckDisplacement(plan.deleted_file_count, state_.earlier_file_count,
+                                          SourceRecord::kOtherSource));
+      }
+      return CheckDisplacement(plan.trashed_file_count, destination_.directory.file_count,
+                               GetSourceRecord());
+    }
     return absl::FailedPreconditionError(absl::StrFormat(
         "someone else has written %s, which the synchronization would change or delete: "
         "conflict_count=%d. --dry-run lists the conflicts, and --overwrite moves such files to the "
@@ -382,11 +387,24 @@ class MirrorPass {
   }
 
   // A later snapshot of the previous source keeps most files, and a mistyped path does not.
-  absl::Status CheckDisplacement(uint64_t file_count) const {
-    return CheckMassDeletion(
-        {source_.path, destination_.path,
-         has_known_source_ ? SourceRecord::kSameSource : SourceRecord::kOtherSource,
-         source_.directory.file_count > 0, destination_.directory.file_count, file_count});
+  absl::Status CheckDisplacement(uint64_t displaced_count, uint64_t file_count,
+                                 SourceRecord record) const {
+    return CheckMassDeletion({source_.path, destination_.path, record,
+                              source_.directory.file_count > 0, file_count, displaced_count});
+  }
+
+  SourceRecord GetSourceRecord() const {
+    return has_known_source_ ? SourceRecord::kSameSource : SourceRecord::kOtherSource;
+  }
+
+  // Without deletions, a mistyped source succeeds and leaves the files of the right one.
+  uint64_t CountEarlierFiles(const MirrorPlan& plan) const {
+    if (options_.delete_extraneous || options_.overwrite) return 0;
+    if (state_.earlier_file_count != 0) return state_.earlier_file_count;
+    const uint64_t file_count = destination_.directory.file_count;
+    const absl::Status status = CheckDisplacement(
+        plan.trashed_file_count + plan.extraneous_file_count, file_count, GetSourceRecord());
+    return status.ok() ? 0 : std::min<uint64_t>(file_count, UINT32_MAX);
   }
 
   void ReportPlan(const MirrorPlan& plan, const PartialTree& destination) {

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from cluster_removal import remove_cluster
-from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, LocalCluster, generate_bytes, wait_until
+from local_cluster import (COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, LocalCluster, generate_bytes,
+                           wait_until)
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
 
 
@@ -135,9 +136,11 @@ def test_renames_of_a_failed_run_are_no_conflict(mirror):
     assert not [line for line in mirror.list_changes("--delete") if line.startswith("conflict")]
 
 
-def test_run_without_delete_does_not_confirm_a_mistyped_source(mirror):
+@pytest.mark.parametrize("wrong_file_count", [0, 3])
+def test_run_without_delete_does_not_confirm_a_mistyped_source(mirror, wrong_file_count):
     mirror.write_source_files({"right/1": b"1", "right/2": b"2"})
     mirror.change_source("mkdir", "./wrong")
+    mirror.write_source_files({f"wrong/other{index}": b"3" for index in range(wrong_file_count)})
     right, wrong = (Mirror(mirror.source, f"{mirror.source_path}/{name}", mirror.destination,
                            mirror.destination_path) for name in ("right", "wrong"))
     right.run_sync("--delete")
@@ -145,6 +148,54 @@ def test_run_without_delete_does_not_confirm_a_mistyped_source(mirror):
         wrong.run_sync()
 
     assert "mirror of another directory" in wrong.get_error("--delete")
+
+
+def test_source_is_known_beside_the_own_files_of_the_destination(mirror):
+    mirror.get_reverse_mirror().write_source_files({"README": b"1"})
+    for content in (b"1", b"2"):
+        mirror.write_source_files({name: content for name in "abc"})
+        mirror.run_sync()
+
+
+def mirror_to_new_team(mirror, config_file):
+    name = f"team-{uuid.uuid4().hex[:8]}"
+    mirror.destination.run_command("team", "add", name, "--client-config", config_file)
+    return name, Mirror(mirror.source, mirror.source_path, mirror.destination, f"/{name}")
+
+
+@pytest.mark.parametrize("changes", [
+    [("append", "-", "./x/file"), ("mv", "./x/file", "./moved")],
+    [("rm", "-r", "./x"), ("put", "-", "./x")]])
+def test_quota_that_fits_both_instants_suffices(mirror, tmp_path, changes):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.write_source_files({"x/file": generate_bytes(3 * MIB)})
+    mirror.run_sync("--delete")
+    for change in changes:
+        mirror.change_source(*change, stdin=bytes(3 * MIB if change[0] == "put" else 1))
+
+    mirror.run_sync("--delete")
+    mirror.check_equal_trees()
+
+
+def test_run_continues_after_the_rotation_of_a_no_purge_key(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    for key in ("old", "new"):
+        mirror.destination.run_command("team", "key", "create", name, "--no-purge",
+                                       "--client-config", tmp_path / key)
+    old, new = (Mirror(mirror.source, mirror.source_path, CommandLine(tmp_path / key), f"/{name}")
+                for key in ("old", "new"))
+    mirror.write_source_files({"index": b"1"})
+    old.run_sync()
+    mirror.write_source_files({"kept": b"2", "obsolete": b"3"})
+    with block_run(old) as process:
+        wait_until(lambda: len(old.list_uploads()) == 2)
+        process.kill()
+    process.communicate()
+    mirror.change_source("rm", "./obsolete")
+
+    new.run_sync()
+    new.check_equal_trees()
 
 
 def test_source_that_is_replaced_during_the_run_is_resolved_again(mirror):

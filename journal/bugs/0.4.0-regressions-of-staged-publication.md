@@ -1,0 +1,11 @@
+# Staging everything first broke three mirrors that 0.4.0 completed
+
+**Found by** a model that tested the fixes of `sync`, before their release.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| With equal quotas, no run succeeded after a large file grew and moved, or replaced a directory | The old and the new entry were charged together | The old path is deleted first if the quota refuses the new one. Content that displaces any entry is staged as trash | `test_quota_that_fits_both_instants_suffices` |
+| After the rotation of a `--no-purge` key, no run copied anything | The new key may not discard or take over the staging files of the old one | They are left to expire, and a taken name gets a suffix | `test_run_continues_after_the_rotation_of_a_no_purge_key` |
+| A run that lasted longer than `staging.lifetime` sent its files three times | Finished staging files expired before the publication | `StagingKeeper` touches them | Only the tester's script, because a test would depend on timing |
+
+`finish-sync` also called a mirror complete that a killed run of 0.4.0 had left. A state of format 1 now counts as incomplete.
