@@ -17,6 +17,7 @@ The mirror must tell its own renames and publications from a user's, also after 
 
 A file whose content is newer than `settled_version` and whose origin matches was published by an unfinished run. A rename is recorded in the origin before it is sent, with a checksum of `settled_version`, so the next success
 invalidates all records at once. That checksum is in the unused half of a field, so release 0.4.0 still reads the origins. It does not read the longer `mirror.state`, and lists both trees.
+Putting the new fields into a second attribute would avoid that, but a killed run of 0.4.0 would then leave a mixed tree that is marked complete.
 
 ## One instant at the second site
 

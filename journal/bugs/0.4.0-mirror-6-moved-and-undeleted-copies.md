@@ -5,9 +5,9 @@
 **Cause.** A copy counted as the mirror's own if its content, its name and the id of its parent were unchanged. Neither operation changes those.
 
 **Fix.** Queries return `link_sequence`, and `FileOwnership` takes the latest link of a file and its ancestors. One after `MirrorState::settled_version` must be the mirror's: the publication of a new file, or a rename that it has recorded beforehand.
-Only a run with `--delete` advances that version, because another one leaves such files in place. A directory with the `mirror.state` of another source is that mirror's. [The design](../mirror-ownership-and-publication.md) has the options.
+Once a run without `--delete` has left such a file in place, only one with it, or a full listing without such a file, advances that version. A directory with the `mirror.state` of another source is that mirror's. [The design](../mirror-ownership-and-publication.md) has the options.
 
-**Limits.** Masters before 0.5.0 return no sequence. A move inside an excluded directory is not noticed once the exclusion is dropped, and neither is the undeletion of a copy that was published after the last successful run with `--delete`.
+**Limits.** Masters before 0.5.0 return no sequence. A move inside an excluded directory is not noticed once the exclusion is dropped, and neither is the undeletion of a copy that was published after that version.
 
 **Cost.** Two more requests for a renamed directory. A directory that a user has moved at the destination now stops the mirror, as a moved file did.
 

@@ -215,7 +215,8 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
 bool MirrorExecutor::DisplacesEntry(std::string path) const {
   if (destination_tree_.FindFile(path)) return true;
   while (!path.empty()) {
-    if (FindOriginalFile(path = GetParentPath(path))) return true;
+    path = GetParentPath(path);
+    if (FindOriginalFile(path)) return true;
   }
   return false;
 }

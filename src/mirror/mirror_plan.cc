@@ -294,9 +294,11 @@ class Planner {
       const Entry* source_entry = source_.FindEntry(path);
       const bool is_blocking = IsBlocking(path);
       if (!is_blocking && !(deletes_extraneous_ && IsAbsent(source_entry))) {
-        if (IsAbsent(source_entry) && !entry.is_directory &&
-            ownership_.IsReplaceable(source_, destination_, path)) {
+        if (!IsAbsent(source_entry) || entry.is_directory) return;
+        if (ownership_.IsReplaceable(source_, destination_, path)) {
           ++plan_.extraneous_file_count;
+        } else if (FileOrigin::FindInFile(*entry.DecodeFile())) {
+          plan_.leaves_foreign_copy = true;
         }
         return;
       }

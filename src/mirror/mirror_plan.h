@@ -88,6 +88,8 @@ struct MirrorPlan {
   uint64_t deleted_file_count = 0;
   // The further files that the plan would delete without a conflict, if it deleted extraneous ones.
   uint64_t extraneous_file_count = 0;
+  // One of the other extraneous files is a copy that someone else has moved or changed.
+  bool leaves_foreign_copy = false;
   // A changed or deleted file is the copy of one that precedes the last restore of the source.
   bool changes_copy_of_earlier_epoch = false;
 };

@@ -82,6 +82,10 @@ class MirrorPass {
     if (options_.is_dry_run) return absl::OkStatus();
 
     state_.earlier_file_count = CountEarlierFiles(plan);
+    // A moved copy that stays is seen by one pass only, so no later one may settle it.
+    const bool may_settle =
+        options_.delete_extraneous ||
+        (!plan.leaves_foreign_copy && state_.destination_version <= state_.settled_version);
     // A restore of the source must be noticed even if this pass does not finish.
     const MirrorState start_state = has_current_epoch_ ? *stored : state_;
     state_.source_version = source.GetVersion();
@@ -99,7 +103,8 @@ class MirrorPass {
     }
 
     const uint64_t previous_settled_version = state_.settled_version;
-    RETURN_IF_ERROR(VerifyDestination(source, destination, /*has_changes=*/!plan.IsEmpty()));
+    RETURN_IF_ERROR(
+        VerifyDestination(source, destination, /*has_changes=*/!plan.IsEmpty(), may_settle));
     RETURN_IF_ERROR(destination_.CheckPathIsUnchanged());
     if (GetRollbackCount(destination_.client) != rollback_count) return MakeInterferenceError();
     RETURN_IF_ERROR(state_store.FinishRun(state_));
@@ -166,7 +171,8 @@ class MirrorPass {
 
   // Fails if the destination differs from the source. Advances the versions of the state beyond the
   // changes of this pass if possible, so that the next one need not compare them.
-  absl::Status VerifyDestination(TrackedTree& source, TrackedTree& destination, bool has_changes) {
+  absl::Status VerifyDestination(TrackedTree& source, TrackedTree& destination, bool has_changes,
+                                 bool may_settle) {
     RETURN_IF_ERROR(destination.ReadChanges());
     has_changes |= destination.GetVersion() != state_.destination_version;
     const TrackedTree::MissingPaths paths = source.FindMissingPaths(destination.GetTree());
@@ -181,7 +187,7 @@ class MirrorPass {
     if (has_other_changes) RETURN_IF_ERROR(source.ReadPathsOf(destination.GetTree()));
     if (has_changes && !BuildPlan(source, destination).IsEmpty()) return MakeInterferenceError();
     if (has_other_changes) return absl::OkStatus();
-    if (options_.delete_extraneous) state_.settled_version = destination.GetVersion();
+    if (may_settle) state_.settled_version = destination.GetVersion();
     // An ancestor may have been changed before its lookup, which no later pass would notice.
     if (paths.empty()) state_.destination_version = destination.GetVersion();
     return absl::OkStatus();

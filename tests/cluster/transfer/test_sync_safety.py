@@ -84,7 +84,7 @@ def test_moved_or_undeleted_copy_is_a_conflict(mirror, changes, runs_without_del
     mirror.change_source("rm", "-r", "--purge", "./project")
     for change in changes:
         mirror.change_destination(*change)
-    if runs_without_delete:
+    for _ in range(2 * runs_without_delete):
         mirror.run_sync()
 
     assert "someone else has written" in mirror.get_error("--delete")
@@ -99,6 +99,16 @@ def test_copy_that_was_renamed_deleted_and_undeleted_is_a_conflict(mirror):
     mirror.change_destination("undelete", "./final")
 
     assert "someone else has written" in mirror.get_error("--delete")
+
+
+def test_undeleted_version_is_a_conflict_without_delete(mirror):
+    for content in (b"recovered", b"damaged"):
+        mirror.write_source_files({"file": content})
+        mirror.run_sync()
+    mirror.change_destination("rm", "--purge", "./file")
+    mirror.change_destination("undelete", "./file")
+
+    assert "someone else has written" in mirror.get_error()
 
 
 def test_files_of_another_mirror_are_a_conflict(mirror):
