@@ -259,8 +259,11 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
   if (plan.members.empty()) co_return;
   const uint64_t parity_bytes =
       kStripeParityCount * std::ranges::max(plan.members, {}, &StripePlan::Member::length).length;
-  // A replacement frees more than it takes, so one at a time may use all the remaining space.
-  const bool may_use_all_space = plan.replaced_count > 0 && jobs_.GetRunningCount() == 0;
+  // One job at a time may use all the remaining space: a replacement frees more than it takes, and
+  // the members of a stripe that was removed to make room must regain their parity.
+  const bool may_use_all_space =
+      jobs_.GetRunningCount() == 0 &&
+      (plan.replaced_count > 0 || plan.members.size() > kStripeParityCount);
   if (!throttle_.HasSpace(parity_bytes) &&
       !(may_use_all_space && parity_bytes <= term_.GetWritableSpace().byte_count)) {
     co_return;

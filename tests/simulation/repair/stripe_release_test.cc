@@ -262,6 +262,22 @@ TEST_P(StripeReleaseTest, ClusterWithoutSpaceRemovesOnlyTheStripesThatMakeRoom) 
   EXPECT_OK(WriteFile("/new"));
 }
 
+TEST_P(StripeReleaseTest, MembersOfARemovedStripeRegainParityInTheFreedSpace) {
+  options_.chunkserver.disk_reserve_bytes = 4 * kMiB;
+  StartWithEncodedFiles(12);
+  const ChunkId purged_id = chunk_ids_[GetPath(0)];
+  // A disk is full below twice its reserve.
+  for (const ServerNode* node : SelectNodes()) {
+    SimulatedDisk& disk = *node->disks.front();
+    disk.GetConditions().capacity_bytes = kFullDiskBytes;
+    disk.GetConditions().foreign_bytes = kFullDiskBytes - disk.GetUsedBytes() - 8 * kMiB + kKiB;
+  }
+  GetWorld().RunFor(5s);
+  PurgeFile(0);
+  ASSERT_TRUE(WaitUntil([&] { return CountFiles(purged_id) == 0; }));
+  EXPECT_TRUE(WaitUntil([&] { return !LacksStripe(); }));
+}
+
 TEST_P(StripeReleaseTest, PurgeMakesRoomWhileOnlyOneZoneHasSpace) {
   options_.rack_count = 7;
   options_.zone_count = 3;
