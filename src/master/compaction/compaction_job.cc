@@ -145,6 +145,9 @@ Task<absl::Status> CompactionJob::EncodeChunk() {
   CO_RETURN_IF_ERROR((co_await Mutate(std::move(request))).status());
   const TimePoint deadline = context_.GetTime() + kEncodingTimeout;
   while (co_await context_.Sleep(LeaderContext::kMaxWaitTime) && HasColdSource()) {
+    // An administrator can abort the staging file like any upload.
+    const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+    if (record == nullptr || record->referenced_bytes == 0) break;
     const StripeTable& stripes = context_.GetState().GetStripes();
     is_encoded_ = stripes.FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD) != nullptr;
     if (is_encoded_) co_return absl::OkStatus();

@@ -1,6 +1,7 @@
 // A stripe is removed only after what replaces it exists.
 #include <ranges>
 
+#include "metadata/tables.h"
 #include "simulation/repair/single_copy_fixture.h"
 
 namespace rackfs {
@@ -327,6 +328,20 @@ TEST_P(StripeReleaseTest, CompactedFileStaysInAColdStripe) {
   EXPECT_EQ(CountFiles(source_id), 0U);
   EXPECT_EQ(CountFiles(chunk_ids_[GetPath(0)]), 1U);
   EXPECT_TRUE(ReadText(GetPath(0)) == content_.GetView().substr(0, kMiB / 4));
+}
+
+TEST_P(StripeReleaseTest, ColdCompactionContinuesAfterTheAbortOfItsStagingFile) {
+  if (GetParam() < kFeatureLevel5) GTEST_SKIP() << "the copies do not wait for parity";
+  options_.master.compaction_interval = 2s;
+  StartWithColdFiles(12);
+  const auto& tables = cluster_->FindLeader()->master->GetState()->GetTables();
+  const auto& staging_slots = tables.inodes.GetIndexes().session_staging;
+  ASSERT_OK(client_.RunTask(client_.core->Truncate(GetPath(0), kMiB / 4)));
+  ASSERT_TRUE(WaitUntil([&] { return !staging_slots.empty(); }));
+  const uint64_t file_id = tables.inodes.GetFileId(*staging_slots.begin()->second.begin());
+  ASSERT_OK(client_.RunTask(client_.core->DiscardStagingFiles({file_id})));
+  EXPECT_TRUE(
+      WaitUntil([&] { return ListChunkIds(GetPath(0)).front() != chunk_ids_[GetPath(0)]; }));
 }
 
 TEST_P(StripeReleaseTest, ColdCompactionWaitsForRoomForItsParity) {
