@@ -16,6 +16,7 @@ Keeping the newest replicas is wrong if the returning one is in the middle of th
 
 **Gap in the first version.** A model that checked margins in the simulator saw a move take the only valid position from a member of a cold stripe that still had three copies.
 Copies, moves and trims of such a member now keep a position in the matching of its stripe, before its standard spread.
+It also found a stripe that stayed crowded, because the check of a move fixed such a member on the one replica that blocked the destination. That check and the trim now use the matching too.
 
 **Test.** Four cases of `SpreadRetentionTest`, and two of `StripePlannerTest`. One of those replaces `MergesManyNarrowStripesOfOneServerSet`, which asserted the loss of spread.
 

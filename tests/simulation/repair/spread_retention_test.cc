@@ -197,6 +197,9 @@ TEST_F(SpreadRetentionTest, MovesOfMembersWithThreeCopiesKeepTheirColdPositions)
       for (const DiskIndex destination : catalog.GetWritableDisks()) {
         std::vector<DiskList> choices = {disks, disks};
         choices.front()[index] = destination;
+        if (has_positions(stripe, chunk_id, {destination})) {
+          ASSERT_FALSE(term->GetStripeSpreads().WeakensSpread(chunk_id, disks[index], destination));
+        }
         if (has_positions(stripe, chunk_id, choices.front())) continue;
         ++harmful_count;
         ASSERT_EQ(term->GetStripeSpreads().ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices),

@@ -119,8 +119,12 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
 
 bool StripeSpreadTracker::WeakensSpread(ChunkId chunk_id, DiskIndex source,
                                         DiskIndex destination) const {
+  // The occupancy fixes each member on one replica, although another may leave room.
+  const ColdLayout layout = GetColdLayout(chunk_id);
+  if (layout.AllowsMember({&destination, 1})) return false;
   const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
-  return occupancy.ComputeExcess(destination) > occupancy.ComputeExcess(source);
+  return layout.AllowsMember({&source, 1}) ||
+         occupancy.ComputeExcess(destination) > occupancy.ComputeExcess(source);
 }
 
 void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const {
@@ -130,10 +134,14 @@ void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) 
   };
   if (std::ranges::count_if(replicas, is_keepable) < 2) return;
   const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
+  const ColdLayout layout = GetColdLayout(chunk_id);
   // Among equals the newest stays, because it may be the result of a move.
   std::ranges::reverse(replicas);
   auto* best = std::ranges::min_element(replicas, {}, [&](Replica replica) {
-    return std::pair(!is_keepable(replica), occupancy.ComputeExcess(replica.disk_index));
+    const DiskIndex disk = replica.disk_index;
+    return std::pair(!is_keepable(replica), layout.AllowsMember({&disk, 1})
+                                                ? ColdExcess()
+                                                : occupancy.ComputeExcess(disk));
   });
   std::rotate(replicas.begin(), best, best + 1);
 }
