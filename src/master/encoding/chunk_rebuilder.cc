@@ -1,6 +1,7 @@
 #include "master/encoding/chunk_rebuilder.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <iterator>
 #include <memory>
@@ -111,20 +112,25 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
                                       std::vector<Candidate>& candidates) const {
   const StripeOutages::ChunkIdList chunk_ids = outages_.ListAbsentMembers(stripe.stripe_id);
   // Damaged replicas may suffice for each block.
-  if (margin < 0 && std::ranges::count_if(
+  const bool is_undecodable =
+      margin < 0 && std::ranges::count_if(
                         chunk_ids,
                         [&](ChunkId chunk_id) {
                           return context_.GetChunks().FindChunk(chunk_id) == nullptr ||
                                  SelectSources(chunk_id, /*attempt_count=*/0,
                                                /*includes_failing_disks=*/true)
                                      .empty();
-                        }) > stripe.parity_count) {
-    return;
-  }
+                        }) > stripe.parity_count;
   for (const ChunkId chunk_id : chunk_ids) {
     if (GetAttempts(chunk_id).next_time == kNoDeadline) ++margin;
   }
   for (const ChunkId chunk_id : chunk_ids) {
+    // The survivors of an undecodable cold stripe get a standard one.
+    if (is_undecodable &&
+        (!stripe.IsCold() || context_.GetChunks().FindChunk(chunk_id) == nullptr ||
+         !context_.GetState().GetStripes().IsCommittedMember(chunk_id))) {
+      continue;
+    }
     const Candidate candidate = {margin, chunk_id, !stripe.IsCold() || margin < kMinSafeMargin};
     if (!IsAttemptDue(chunk_id) || !NeedsRebuild(candidate)) continue;
     candidates.push_back(candidate);
@@ -233,15 +239,23 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
   const auto select_sources = [&](ChunkId member_id) {
     return SelectSources(member_id, attempt_count, includes_failing_disks);
   };
-  const auto layout = std::make_shared<proto::StripeLayout>(
-      BuildStripeLayout(context_.GetState(), *stripe, select_sources));
-  if (!CanDecodeMember(*layout, chunk_id)) {
-    includes_failing_disks = true;
+  const auto layout = std::make_shared<proto::StripeLayout>();
+  const auto try_stripe = [&](const Stripe* tried_stripe) {
+    if (tried_stripe == nullptr) return false;
+    stripe = tried_stripe;
     *layout = BuildStripeLayout(context_.GetState(), *stripe, select_sources);
+    return CanDecodeMember(*layout, chunk_id);
+  };
+  // A chunk can have a stripe of each class. Later attempts alternate between them.
+  std::array stripes = {stripe, context_.GetState().GetStripes().FindCommittedStripe(chunk_id)};
+  if (attempt_count % 2 == 1) std::ranges::reverse(stripes);
+  if (std::ranges::none_of(stripes, try_stripe)) {
+    includes_failing_disks = true;
+    if (std::ranges::none_of(stripes, try_stripe)) return std::nullopt;
   }
   const DiskList holders = select_sources(chunk_id);
   const std::optional<DiskIndex> destination = ChooseDestination(candidate, holders, attempts);
-  if (!destination || !CanDecodeMember(*layout, chunk_id)) return std::nullopt;
+  if (!destination) return std::nullopt;
   if (stripe->IsCold() && attempt_count == 0) RemoveSpareSources(*layout, chunk_id);
   const size_t input_count = stripe->GetDataChunkIds().size();
   // Some block may be undecodable. One replica stores all others, and later attempts update it.

@@ -182,6 +182,19 @@ TEST_F(AbsentMemberTest, DamagedBlockOfAStripeWithoutMarginHidesNoOtherBlock) {
   }
 }
 
+TEST_F(AbsentMemberTest, SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStandardStripe) {
+  StartColdCluster();
+  CutPower(ListMemberServers(7));
+  const ChunkId chunk_id = GetColdStripe().GetDataChunkIds().back();
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetState().GetStripes().FindCommittedStripe(chunk_id) != nullptr; }));
+
+  CutPower(ListHolders(chunk_id));
+
+  EXPECT_TRUE(WaitUntil(
+      [&] { return std::ranges::any_of(ListHolders(chunk_id), &ServerNode::IsRunning); }));
+}
+
 TEST_F(AbsentMemberTest, ZoneThatIsDownCanBeDrainedAlthoughItsStripesFitNowhereElse) {
   options_.rack_count = 9;
   options_.zone_count = 3;

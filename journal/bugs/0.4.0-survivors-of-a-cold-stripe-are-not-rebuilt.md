@@ -1,0 +1,16 @@
+# The standard stripe of the survivors of an undecodable cold stripe was never decoded
+
+**Found by** a model that tested the fixes of the stripes.
+
+**How it showed.** Seven disks lost one cold file. The other members got three copies and a standard stripe, but three more disks still destroyed one of them.
+
+**Cause.** The cold stripe stays while the lost file exists, and the rebuilder used only that stripe.
+
+**Fix.** A rebuild uses whichever stripe of the chunk can decode it.
+
+**Options.** Counting the member in both stripes would also correct the reports and degraded reads, but changes every count of absent members.
+Until its rebuild has ended, such a chunk is therefore unreadable and reported as unavailable or lost.
+
+**Test.** `AbsentMemberTest.SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStandardStripe`.
+
+**Cost.** None known.
