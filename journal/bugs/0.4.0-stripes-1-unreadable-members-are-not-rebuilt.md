@@ -17,6 +17,7 @@ In the first version, each restart of an evacuated server could cause a rebuild 
 
 **Gap in the first version.** In one of about 60 simulated seeds, a model that checked margins saw no rebuild start: the copies from the blocked servers occupied the only destinations,
 and a rebuild at a safe margin yields to queued repairs. While the stripe can be decoded, those copies now have the lowest priority, and none starts while a rebuild waits.
+The same copies of chunks without a stripe paused all encoding, so those get that priority once their servers are evacuated. Waiting for two failures of each chunk took too long.
 
 **Test.** `AbsentMemberTest`, whose cases for this bug fail without the fix.
 

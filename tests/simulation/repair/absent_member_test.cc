@@ -71,6 +71,28 @@ TEST_F(AbsentMemberTest, CopiesFromBlockedPortsLeaveTheOnlyDestinationToTheRebui
       WaitForStatus([](const auto& status) { return !status.cold().has_min_margin(); }, 4min));
 }
 
+TEST_F(AbsentMemberTest, CopiesFromBlockedPortsDoNotPauseEncodingForEver) {
+  options_.rack_count = 6;
+  options_.chunkservers_per_rack = 2;
+  options_.master.control.mass_silence_fraction = 1;
+  StartCluster(0);
+  Nodes other_nodes = SelectNodes();
+  const Nodes holders = {other_nodes[0], other_nodes[2], other_nodes[4]};
+  for (ServerNode* node : holders) std::erase(other_nodes, node);
+  CutPower(other_nodes);
+  ASSERT_TRUE(WaitForRepair(other_nodes.size()));
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(24 * kMiB));
+  ASSERT_OK(WriteFile("/data/unreachable"));
+  BlockPorts(holders);
+  StartNodes(other_nodes);
+  GetWorld().RunFor(5min);
+
+  content_ = content_.Slice(0, kMiB);
+  ASSERT_OK(WriteFile("/data/new"));
+
+  EXPECT_TRUE(WaitForParity("/data/new"));
+}
+
 TEST_F(AbsentMemberTest, DrainOfAStoppedServerRebuildsItsMemberBeforeTheDeadTimeout) {
   options_.master.control.dead_timeout = 1h;
   StartColdCluster();

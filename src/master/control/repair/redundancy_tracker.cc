@@ -47,6 +47,19 @@ bool HasReplicaOnDeadServer(const ReplicaList& replicas, const ServerTable& serv
   });
 }
 
+// True if each server that could supply the chunk has failed all requests for the failure timeout.
+// An unhealthy disk differs: it refuses a fetch at once, or is still readable.
+bool HasOnlyUnreachableSources(const ReplicaList& replicas, const DiskCatalog& catalog) {
+  bool has_source = false;
+  for (const Replica& replica : replicas) {
+    const DiskView& view = catalog.GetDisk(replica.disk_index);
+    if (!view.IsReadable()) continue;
+    if (!view.IsFailingSource() || !view.is_evacuated || view.is_unhealthy) return false;
+    has_source = true;
+  }
+  return has_source;
+}
+
 }  // namespace
 
 RedundancyTracker::RedundancyTracker(LeaderContext& context, RepairQueue& queue,
@@ -303,9 +316,12 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   if (assessment.request && IsSlowInPlace(*assessment.request)) {
     assessment.request->preferred_destination.reset();
   }
-  // Such copies would hold the rates of their destinations until they time out.
-  if (assessment.request && IsRebuildPreferred(chunk_id))
+  // Such copies would hold the rates of their destinations until they time out, and pause encoding.
+  if (assessment.request &&
+      (IsRebuildPreferred(chunk_id) ||
+       HasOnlyUnreachableSources(chunks.GetReplicas(chunk_id), context_.GetCatalog()))) {
     assessment.request->priority = RepairPriority::kLostChunk;
+  }
   const bool is_waiting = backoffs_.IsWaiting(chunk_id);
   if (record->is_single_copy && !busy_chunk_ids_.contains(chunk_id)) {
     if (assessment.request && !is_waiting) PlaceSingleCopy(chunk_id, assessment.request);
