@@ -1,15 +1,22 @@
 #include "client/transfer/local_rename.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <fstream>
 #include <random>
 #include <utility>
+#include <vector>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_split.h>
 
 #include "client/transfer/local_file.h"
 #include "common/status.h"
@@ -84,6 +91,26 @@ absl::Status RenameToAbsentPath(const fs::path& source, const fs::path& destinat
   return RenameLocalFile(source, destination, /*overwrite=*/true);
 }
 
+// True on a rackfs mount, which keeps each replaced or deleted file in the trash under its path.
+bool HasTrash(const FileDescriptor& descriptor) {
+  struct statfs file_system = {};
+  struct stat attributes = {};
+  if (fstatfs(descriptor.GetValue(), &file_system) != 0 || file_system.f_type != FUSE_SUPER_MAGIC ||
+      fstat(descriptor.GetValue(), &attributes) != 0) {
+    return false;
+  }
+  const std::string device =
+      absl::StrFormat("%d:%d", major(attributes.st_dev), minor(attributes.st_dev));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 3));
+    if (fields.size() > 3 && fields[2] == device) {
+      return absl::StrContains(fields[3], " - fuse.rackfs ");
+    }
+  }
+  return false;
+}
+
 // Deletes `path`, and with `replacement` renames that file to `path`.
 absl::Status ReplaceExpectedFile(const fs::path& path, ExpectedFile expected,
                                  const std::optional<fs::path>& replacement) {
@@ -91,6 +118,11 @@ absl::Status ReplaceExpectedFile(const fs::path& path, ExpectedFile expected,
   {
     // NFS and FUSE keep a deleted file under another name while it is open.
     ASSIGN_OR_RETURN(const FileDescriptor descriptor, OpenExpectedFile(path, expected));
+    if (HasTrash(descriptor)) {
+      if (replacement) return RenameLocalFile(*replacement, path, /*overwrite=*/true);
+      return unlink(path.c_str()) == 0 ? absl::OkStatus()
+                                       : MakeLocalError("cannot delete", path.string());
+    }
     ASSIGN_OR_RETURN(displaced_path, DisplaceFile(path, path));
     expected = UpdateIdentity(expected, descriptor);
   }

@@ -165,6 +165,19 @@ def test_update_refuses_a_destination_that_a_repetition_would_change(shared_clus
     shared_cluster.run_command(command, "-r", "--update", f"{source}/tree", parent)
 
 
+@pytest.mark.root
+def test_download_to_a_mount_leaves_earlier_files_in_the_trash(shared_cluster, directory, mount):
+    for name in "source/file", "copy/file", "copy/extra":
+        shared_cluster.run_command("put", "-p", "-", f"{directory}/{name}", stdin=name.encode())
+
+    shared_cluster.run_command("get", "-r", "--overwrite", "--delete", f"{directory}/source/.",
+                               mount / "copy")
+
+    assert read_tree(mount / "copy") == {"file": b"source/file"}
+    assert [entry["path"] for entry in shared_cluster.get_report("trash", "list", directory)] == [
+        f"{directory}/copy/extra", f"{directory}/copy/file"]
+
+
 def test_download_sets_both_times(download, commands, tmp_path):
     """A file system of libfuse 2 ignores a request that omits the access time."""
     process = commands.start_command(["utimensat:delay_enter=1"], *download.get_arguments("-u"))
