@@ -17,7 +17,7 @@ def test_tree_upload_fails_if_a_restore_undoes_its_files(cluster, tmp_path):
     cluster.run_command("master-state", "backup", *backup_arguments)
 
     with TracedCommands(cluster, tmp_path / "trace") as commands:
-        with commands.suspend_command("openat", 1, [], "put", "-r", tree, "/",
+        with commands.suspend_command("pread64", 1, [], "put", "-r", tree, "/",
                                       traced_path=tree / "held") as upload:
             wait_until(lambda: cluster.list_names("/tree") == ["stored"])
             cluster.stop_nodes()
