@@ -153,11 +153,20 @@ absl::Status Mutation::CheckOwnStagingFiles(const Request& request) const {
   for (const FileId file_id : file_ids) {
     const std::optional<InodeSlot> slot = inodes.FindInode(file_id);
     if (!slot || inodes[*slot].state != InodeState::kStaged) continue;
-    // The creator is unknown for a file from an earlier feature level.
-    const uint64_t creator_key_id = inodes[*slot].GetDetachment()->creator_key_id;
-    if (creator_key_id != 0 && creator_key_id != key_id_) {
+    const Detachment& staging = *inodes[*slot].GetDetachment();
+    const Principal creator = {.team_id = staging.creator_team_id,
+                               .key_id = staging.creator_key_id};
+    // Its key is revoked, or unknown because the file is from an earlier feature level.
+    if (!tables_.teams.Authenticate(creator).ok()) continue;
+    // A rotated key must be able to continue the uploads of its predecessor.
+    const proto::KeyOptions& options = tables_.teams.GetKeyOptions(creator);
+    const proto::KeyOptions& own_options =
+        tables_.teams.GetKeyOptions({.team_id = caller_, .key_id = key_id_});
+    if (creator.team_id != caller_ || !options.forbids_purge() ||
+        options.path() != own_options.path()) {
       return MakePurgeError(
-          "change the unfinished upload of another key; `rackfs uploads abort` with an "
+          "change the unfinished upload of a key with other options; `rackfs uploads abort` with "
+          "an "
           "unrestricted key discards it");
     }
   }

@@ -80,6 +80,21 @@ TEST_F(Level5KeyRestrictionsTest, LeavesTheUploadsOfOtherKeys) {
   EXPECT_OK(Mutate(StrFormat("discard_staging_files {file_ids: %d}", own_id)));
 }
 
+TEST_F(Level5KeyRestrictionsTest, ContinuesTheUploadsOfAKeyWithTheSameOptions) {
+  const std::string resumption = "create_staging_file {key: 'name' target {path: '/video/a/file'}}";
+  ASSERT_OK(Mutate("create_directory {path: '/video/a'}"));
+  AddKey("options {forbids_purge: true path: '/video/a'}");
+  StageFile("/video/a/file", 10, "name");
+  AddKey("options {forbids_purge: true path: '/video/a'} lifetime_ms: 1000");
+  EXPECT_OK(Mutate(resumption));
+
+  AddKey("options {forbids_purge: true}");
+  EXPECT_THAT(Mutate(resumption), HasCode(StatusCode::kPermissionDenied));
+  AdvanceTime(1000);
+  FinishMaintenance();
+  EXPECT_OK(Mutate(resumption));
+}
+
 TEST_F(Level5KeyRestrictionsTest, PrunesNoDirectoryAboveThePath) {
   ASSERT_OK(PutFile("/video/a/b/c/d/file", 10));
   AddKey("options {path: '/video/a/b/c'}");
