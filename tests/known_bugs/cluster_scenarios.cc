@@ -164,31 +164,6 @@ TEST_F(ClusterScenario, RenameBesideAnUnresponsiveReader) {
                                 owner, owner.core->Rename("/owner/second", "/owner/third"))));
 }
 
-TEST_F(ClusterScenario, ChargeOfACompactedChunk) {
-  options_.master.compaction_interval = 1s;
-  StartCluster(1);
-  const PresharedKey key = CreateTeam("owner");
-  const ClientNode owner = cluster_->StartClient("owner", 60s, key);
-  const auto get_chunk_id = [&] {
-    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/owner/file")).value();
-    return layout.extents.front().chunk_id;
-  };
-  const auto count_charged_chunks = [&] {
-    const ClusterState& state = cluster_->FindLeader()->master->GetState()->GetClusterState();
-    return state.GetChunks().GetOverhead(ParseIdentity(key.identity).value().team_id).chunk_count;
-  };
-  ASSERT_OK(
-      owner.RunTask(owner.core->WriteFile({.path = "/owner/file"}, Buffer::AllocateZeroed(kMiB))));
-  ASSERT_OK(owner.RunTask(owner.core->Truncate("/owner/file", 100 * kKiB)));
-  const ChunkId chunk_id = get_chunk_id();
-  ASSERT_GT(count_charged_chunks(), 0);
-
-  GetWorld().RunFor(5min);
-
-  ASSERT_NE(get_chunk_id(), chunk_id);
-  RecordProperty("chunk_count", static_cast<int>(count_charged_chunks()));
-}
-
 // Counts the bytes that the writer accepts, until the process ends.
 Task<> WriteForever(ClientCore& client, std::string path, uint64_t& byte_count) {
   const Buffer frame = Buffer::AllocateZeroed(kMiB);

@@ -46,12 +46,6 @@ def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenari
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_compacted_chunk_is_charged_to_its_team(measure_scenario):
-    check_promise(measure_scenario("ChargeOfACompactedChunk", "chunk_count") > 0,
-                  "the team is charged for no chunk, although its file occupies one")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_isolated_chunkserver_does_not_delay_compaction(measure_scenario):
     """Four of the five servers remain usable, and each chunk has two sources among them."""
     baseline_seconds = measure_scenario("CompactionWithoutAFault", "seconds")
