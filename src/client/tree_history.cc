@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include <absl/functional/function_ref.h>
+
 #include "client/tree/tree_path.h"
 #include "common/status.h"
 
@@ -26,10 +28,10 @@ class HistoryReader {
     }
     for (const proto::TrashEntry& entry : entries) {
       affected_paths_.insert(entry.path());
-      if (entry.file().is_directory()) directory_events_[entry.path()][entry.sequence()] = "";
+      if (entry.file().is_directory()) directory_events_[entry.path()][entry.sequence()] = nullptr;
       if (entry.renamed_path().empty()) continue;
       affected_paths_.insert(entry.renamed_path());
-      directory_events_[entry.renamed_path()][entry.sequence()] = entry.path();
+      directory_events_[entry.renamed_path()][entry.sequence()] = &entry;
       has_renames_ = true;
     }
   }
@@ -42,7 +44,8 @@ class HistoryReader {
       const Location location = {entry.path(), entry.trash_id(), entry.sequence()};
       CO_RETURN_IF_ERROR((co_await AddEntry(std::move(file), location)).status());
     }
-    if (live_root != root) has_renames_ = false;
+    // The renames do not apply to another directory.
+    const bool is_in_place = live_root == root;
     proto::QueryRequest request;
     request.mutable_get_file_info()->mutable_file()->set_path(std::move(live_root));
     const auto response = co_await core_.SendQuery(std::move(request));
@@ -52,6 +55,7 @@ class HistoryReader {
     } else if (!absl::IsNotFound(response.status())) {
       co_return response.status();
     }
+    if (has_renames_) UndoRenames(is_in_place);
     co_return std::move(history_);
   }
 
@@ -104,6 +108,7 @@ class HistoryReader {
         .file_id = file.file_id(),
         .version = file.version(),
         .modification_time_unix_ns = file.modification_time_unix_ns(),
+        .change_time_unix_ms = file.change_time_unix_ns() / kNanosecondsPerMs,
         .trash_id = location.trash_id != 0 ? location.trash_id : file.file_id(),
         .deletion_sequence = location.deletion_sequence,
         .departure_sequence = location.deletion_sequence,
@@ -112,7 +117,7 @@ class HistoryReader {
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
-    history_.has_recovered_files |= version.is_recovered;
+    if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())
       history_.live_directory_paths.insert(version.path);
     if (!location.is_affected && !affected_paths_.contains(version.path) &&
@@ -120,36 +125,92 @@ class HistoryReader {
       if (!version.is_directory) history_.omitted_versions.push_back(version.version);
       return;
     }
-    if (has_renames_) UndoRenames(version);
     history_.versions.push_back(std::move(version));
   }
 
-  // Follows the path back through the renames of its directories, newest first. That is exact for
-  // an original, which has had the same name and parent throughout.
-  void UndoRenames(EntryVersion& version) const {
-    std::string path = version.path;
-    uint64_t sequence = version.deletion_sequence;
+  struct PathOrigin {
+    std::string path;
+    // The earliest rename that was followed, or null.
+    const proto::TrashEntry* first_rename = nullptr;
+    // Another directory has left `path` or an ancestor before, so this one is a later one.
+    bool has_predecessor = false;
+  };
+
+  // Follows `path` back from `sequence` through the renames of its directories, newest first, while
+  // `is_followed` accepts them. That is exact while the entry has had the same name and parent.
+  PathOrigin FindOrigin(std::string path, uint64_t sequence,
+                        absl::FunctionRef<bool(const proto::TrashEntry&)> is_followed) const {
+    PathOrigin origin = {std::move(path)};
     while (true) {
-      const std::pair<const uint64_t, std::string>* last_event = nullptr;
-      size_t directory_bytes = 0;
-      for (std::string directory = path; !directory.empty(); directory = GetParentPath(directory)) {
+      const std::pair<const uint64_t, const proto::TrashEntry*>* last_event = nullptr;
+      for (std::string directory = origin.path; !directory.empty();
+           directory = GetParentPath(directory)) {
         const auto events = directory_events_.find(directory);
         if (events == directory_events_.end()) continue;
         auto event = events->second.lower_bound(sequence);
         if (event == events->second.begin()) continue;
-        if (--event; last_event == nullptr || event->first > last_event->first) {
+        if (--event; last_event == nullptr || event->first > last_event->first)
           last_event = &*event;
-          directory_bytes = directory.size();
-        }
       }
-      if (last_event == nullptr || last_event->second.empty()) break;
-      sequence = last_event->first;
-      path.replace(0, directory_bytes, last_event->second);
+      if (last_event == nullptr) return origin;
+      const proto::TrashEntry* rename = last_event->second;
+      origin.has_predecessor = rename == nullptr;
+      if (rename == nullptr || !is_followed(*rename)) return origin;
+      sequence = rename->sequence();
+      origin.first_rename = rename;
+      origin.path.replace(0, rename->renamed_path().size(), rename->path());
     }
-    version.has_renamed_ancestor = path != version.path;
-    if (!version.is_original) return;
-    version.departure_sequence = sequence;
-    if (version.has_renamed_ancestor) version.renamed_path = std::exchange(version.path, path);
+  }
+
+  PathOrigin FindOrigin(const std::string& path, uint64_t sequence) const {
+    return FindOrigin(path, sequence, [](const proto::TrashEntry&) { return true; });
+  }
+
+  static void MoveToOrigin(EntryVersion& version, PathOrigin origin) {
+    if (origin.first_rename != nullptr)
+      version.departure_sequence = origin.first_rename->sequence();
+    if (origin.path != version.path) {
+      version.renamed_path = std::exchange(version.path, std::move(origin.path));
+    }
+  }
+
+  // Returns the sequences of the renames whose directories existed at the recovery time.
+  std::set<uint64_t> FindUndoneRenames() const {
+    std::set<std::string> original_paths;
+    for (const EntryVersion& version : history_.versions) {
+      if (version.is_original || version.is_recovered) original_paths.insert(version.path);
+    }
+    std::set<uint64_t> sequences;
+    for (const proto::TrashEntry& rename : entries_) {
+      if (rename.renamed_path().empty()) continue;
+      const PathOrigin origin = FindOrigin(rename.path(), rename.sequence());
+      // The record of a rename is an original if its directory was unchanged.
+      if (!origin.has_predecessor &&
+          (original_paths.contains(origin.path) || HasPathBelow(original_paths, origin.path))) {
+        sequences.insert(rename.sequence());
+      }
+    }
+    return sequences;
+  }
+
+  void UndoRenames(bool includes_live_entries) {
+    for (EntryVersion& version : history_.versions) {
+      if (version.IsLive() && !includes_live_entries) continue;
+      PathOrigin origin = FindOrigin(version.path, version.deletion_sequence);
+      version.has_renamed_ancestor = origin.path != version.path;
+      if (version.is_original) MoveToOrigin(version, std::move(origin));
+    }
+    // A later file returns with the directory in which it was during the rename.
+    const std::set<uint64_t> undone_sequences = FindUndoneRenames();
+    for (EntryVersion& version : history_.versions) {
+      if (!version.has_renamed_ancestor || version.is_original || version.is_recovered) continue;
+      const auto is_followed = [&](const proto::TrashEntry& rename) {
+        return undone_sequences.contains(rename.sequence()) &&
+               version.version < rename.sequence() &&
+               version.change_time_unix_ms <= rename.deletion_time_unix_ms() + 1;
+      };
+      MoveToOrigin(version, FindOrigin(version.path, version.deletion_sequence, is_followed));
+    }
   }
 
   ClientCore& core_;
@@ -157,8 +218,8 @@ class HistoryReader {
   const int64_t recovery_time_unix_ms_;
   int64_t original_limit_unix_ms_;
   std::set<std::string> affected_paths_;
-  // By path and sequence: the path from which a directory arrived, or an empty string if one left.
-  std::map<std::string, std::map<uint64_t, std::string>> directory_events_;
+  // By path and sequence: the rename by which a directory arrived, or null if one left.
+  std::map<std::string, std::map<uint64_t, const proto::TrashEntry*>> directory_events_;
   bool has_renames_ = false;
   TreeHistory history_;
 };

@@ -18,13 +18,14 @@ struct EntryVersion {
   bool IsRenamed() const { return !renamed_path.empty(); }
   const std::string& GetLastPath() const { return IsRenamed() ? renamed_path : path; }
 
-  // For an original, the path at the recovery time. Otherwise the last one.
+  // The path before a key renamed directories that the tree had at the recovery time.
   std::string path;
-  // The last path of an original, if a key has renamed a directory above it.
+  // The last path, if that differs.
   std::string renamed_path;
   uint64_t file_id = 0;
   uint64_t version = 0;
   int64_t modification_time_unix_ns = 0;
+  int64_t change_time_unix_ms = 0;
   // The trash entry that contains it, or that its removal would create.
   uint64_t trash_id = 0;
   uint64_t deletion_sequence = kLiveSequence;
@@ -33,7 +34,7 @@ struct EntryVersion {
   bool is_directory = false;
   // It has not changed since the recovery time. For a directory, such an entry below it suffices.
   bool is_original = false;
-  // It was in a renamed directory, whether or not it is an original.
+  // It was in a renamed directory, even if that rename is not undone.
   bool has_renamed_ancestor = false;
   // A recovery to the same time has restored it.
   bool is_recovered = false;
@@ -46,7 +47,8 @@ struct TreeHistory {
   std::set<std::string> live_directory_paths;
   // The FileInfo::version of each omitted file.
   std::vector<uint64_t> omitted_versions;
-  bool has_recovered_files = false;
+  // Includes the omitted files.
+  std::vector<std::string> recovered_paths;
 };
 
 // Lists the trash `entries` of the canonical path `root` with all that they contain, and the live
@@ -62,6 +64,10 @@ inline constexpr int64_t kEarliestRecoveryTimeUnixMs = 1;
 // Returns the parent of a canonical path, or an empty string for a top-level one.
 inline std::string GetParentPath(const std::string& path) {
   return path.substr(0, path.rfind('/'));
+}
+
+inline bool IsAtOrBelow(const std::string& path, const std::string& directory) {
+  return directory == "/" || path == directory || path.starts_with(directory + "/");
 }
 
 // True if one of the canonical `paths` is below `directory`.

@@ -46,20 +46,14 @@ class TreeRecovery {
         recovery_time_unix_ms_(recovery_time_unix_ms),
         history_(std::move(history)) {}
 
-  // `entries` must outlive the task.
-  Task<absl::StatusOr<UndeleteTreeResult>> Recover(const std::vector<proto::TrashEntry>& entries) {
+  // `conflicts` are those that are known in advance.
+  Task<absl::StatusOr<UndeleteTreeResult>> Recover(std::vector<UndeleteConflict> conflicts) {
+    result_.conflicts = std::move(conflicts);
+    MarkSuccessorsOfRecoveredFiles();
     std::ranges::sort(history_.versions, {},
                       [this](const EntryVersion& version) { return GetSortKey(version); });
     SelectFiles();
     SelectDirectories();
-    for (const proto::TrashEntry& entry : entries) {
-      // The files of such a directory were not listed.
-      if (!entry.renamed_path().empty() &&
-          (destination_ != root_ ||
-           !entry.renamed_path().starts_with(root_ == "/" ? "/" : root_ + "/"))) {
-        result_.conflicts.push_back({entry.trash_id(), entry.path()});
-      }
-    }
 
     // The removals come first, and the originals next, because the quota may not suffice for all.
     co_await RunSteps(removed_files_, &TreeRecovery::RemoveEntry);
@@ -99,12 +93,34 @@ class TreeRecovery {
     return !path.empty();
   }
 
+  // What the owner has stored at a path after its recovery takes precedence in a repetition.
+  void MarkSuccessorsOfRecoveredFiles() {
+    std::map<std::string, uint64_t> deletion_sequences;
+    for (const EntryVersion& file : history_.versions) {
+      if (file.is_recovered && !file.IsLive())
+        deletion_sequences[file.path] = file.deletion_sequence;
+    }
+    for (EntryVersion& file : history_.versions) {
+      const auto recovered = deletion_sequences.find(file.path);
+      file.is_recovered |= recovered != deletion_sequences.end() && !file.is_directory &&
+                           file.deletion_sequence > recovered->second &&
+                           !file.is_changed_by_no_purge_key;
+    }
+  }
+
   void SelectFiles() {
+    std::set<std::string> original_directory_paths;
+    for (const EntryVersion& entry : history_.versions) {
+      if (entry.is_directory && entry.is_original) original_directory_paths.insert(entry.path);
+    }
     std::vector<uint64_t> selected_versions = std::move(history_.omitted_versions);
     std::vector<const EntryVersion*> unselected_files;
     for (const EntryVersion& file : history_.versions) {
       if (file.is_directory) continue;
-      const bool is_selected = !IsAtOrBelowFile(file.path) && !HasPathBelow(file_paths_, file.path);
+      const bool is_selected = !IsAtOrBelowFile(file.path) &&
+                               !HasPathBelow(file_paths_, file.path) &&
+                               !(GetPriority(file) == Priority::kNoPurgeKey &&
+                                 original_directory_paths.contains(file.path));
       if (file.IsLive() && (!is_selected || file.IsRenamed())) removed_files_.push_back(&file);
       if (!is_selected) {
         unselected_files.push_back(&file);
@@ -241,6 +257,48 @@ class TreeRecovery {
   absl::Status failure_;
 };
 
+// Returns the top-level directory of `root` if a directory above `root` was deleted or renamed, or
+// one at or below it was renamed out of it, and then replaces `entries` with those of that
+// directory. Otherwise returns `root`. `core` and `entries` must outlive the task.
+Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string root,
+                                                 int64_t deleted_after_unix_ms,
+                                                 std::vector<proto::TrashEntry>& entries) {
+  std::string top_path = root.substr(0, root.find('/', 1));
+  if (top_path == root) co_return root;
+  auto selection = co_await SelectTrashEntries(core, top_path, deleted_after_unix_ms);
+  // The key is limited to a path.
+  if (absl::IsPermissionDenied(selection.status())) co_return root;
+  CO_RETURN_IF_ERROR(selection.status());
+  const auto moves_entries = [&](const proto::TrashEntry& entry) {
+    if (!IsAtOrBelow(entry.path(), root)) {
+      return entry.file().is_directory() && IsAtOrBelow(root, entry.path());
+    }
+    return !entry.renamed_path().empty() && !IsAtOrBelow(entry.renamed_path(), root);
+  };
+  if (std::ranges::none_of(selection->entries, moves_entries)) co_return root;
+  entries = std::move(selection->entries);
+  co_return top_path;
+}
+
+// Keeps the versions at or below `root`, and with `keeps_ancestors` what has the paths above it.
+void NarrowHistory(TreeHistory& history, const std::string& root, bool keeps_ancestors) {
+  for (EntryVersion& version : history.versions) {
+    // An entry that has arrived from outside counts as a later one.
+    if (!IsAtOrBelow(version.path, root) && version.IsRenamed() &&
+        IsAtOrBelow(version.renamed_path, root)) {
+      version.path = std::exchange(version.renamed_path, "");
+      version.departure_sequence = version.deletion_sequence;
+      version.is_original = false;
+    }
+    if (!IsAtOrBelow(version.path, root)) history.omitted_versions.push_back(version.version);
+  }
+  std::erase_if(history.versions, [&](const EntryVersion& version) {
+    return !IsAtOrBelow(version.path, root) &&
+           !(keeps_ancestors && IsAtOrBelow(root, version.path) &&
+             (version.is_directory || (version.IsLive() && !version.IsRenamed())));
+  });
+}
+
 absl::StatusOr<std::string> GetCanonicalPath(const std::string& path) {
   ASSIGN_OR_RETURN(const PathComponents components, SplitPath(path));
   return JoinPath(components);
@@ -255,12 +313,33 @@ Task<absl::StatusOr<UndeleteTreeResult>> RecoverTree(ClientCore& core, std::stri
   CO_ASSIGN_OR_RETURN(const std::string destination,
                       GetCanonicalPath(options.destination.empty() ? path : options.destination));
   const int64_t time_unix_ms = std::max(options.deleted_after_unix_ms, kEarliestRecoveryTimeUnixMs);
-  CO_ASSIGN_OR_RETURN(TreeHistory history,
-                      co_await ReadTreeHistory(core, root, destination, entries, time_unix_ms));
-  if (entries.empty() && !history.has_recovered_files)
+  const bool is_in_place = destination == root;
+  CO_ASSIGN_OR_RETURN(const std::string scope,
+                      co_await WidenSelection(core, root, options.deleted_after_unix_ms, entries));
+  CO_ASSIGN_OR_RETURN(
+      TreeHistory history,
+      co_await ReadTreeHistory(core, is_in_place ? scope : root, is_in_place ? scope : destination,
+                               entries, time_unix_ms));
+  NarrowHistory(history, root, /*keeps_ancestors=*/is_in_place);
+  std::vector<UndeleteConflict> conflicts;
+  for (const proto::TrashEntry& entry : entries) {
+    // The files of such a directory were not listed.
+    if (!entry.renamed_path().empty() &&
+        (IsAtOrBelow(entry.path(), root) || IsAtOrBelow(root, entry.path())) &&
+        (!is_in_place || !IsAtOrBelow(entry.renamed_path(), scope))) {
+      conflicts.push_back({entry.trash_id(), entry.path()});
+    }
+  }
+  const auto is_in_tree = [&](const std::string& entry_path) {
+    return IsAtOrBelow(entry_path, root);
+  };
+  if (conflicts.empty() &&
+      std::ranges::none_of(history.versions, is_in_tree, &EntryVersion::path) &&
+      std::ranges::none_of(history.recovered_paths, is_in_tree)) {
     co_return MakeNoTrashEntryError(path, options);
+  }
   TreeRecovery recovery(core, root, destination, time_unix_ms, std::move(history));
-  co_return co_await recovery.Recover(entries);
+  co_return co_await recovery.Recover(std::move(conflicts));
 }
 
 }  // namespace rackfs

@@ -8,7 +8,7 @@
 namespace rackfs {
 
 // Implements UndeleteTreeOptions::selects_oldest from feature level 5 on. `entries` are from
-// SelectTrashEntries(). `core` must outlive the task.
+// SelectTrashEntries() for `path`. `core` must outlive the task.
 //
 // It selects one version for each path, and restores the files one by one. No step changes the
 // selection, so a repetition continues an interrupted call and leaves a complete one as it is.

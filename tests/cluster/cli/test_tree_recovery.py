@@ -126,15 +126,62 @@ def test_only_renames_of_earlier_directories_are_undone(recovery):
                                         "first/inner/file": b"original", "complete/file": b"later"}
 
 
-def test_directory_that_has_left_the_tree_is_a_conflict(recovery):
+def test_directory_that_has_left_the_tree_returns(recovery, tmp_path):
     recovery.write_files(recovery.key, {"inner/file": b"original"})
     recovery.record_start_time()
     recovery.run_change(recovery.key, "mv", "./inner", f"/{recovery.team_name}/hidden")
+    recovery.owner.run_command("team", "key", "create", recovery.team_name, "--client-config",
+                               tmp_path / "limited", "--path", recovery.root)
 
-    result = recovery.try_recovery()
-    assert result.returncode == 1 and f"path={recovery.root}/inner\n" in result.stderr.decode()
-    recovery.run_recovery(path=f"/{recovery.team_name}")
+    error = CommandLine(tmp_path / "limited").get_error("undelete", "-r", "--oldest", recovery.root)
+    assert f"path={recovery.root}/inner\n" in error
+    recovery.run_recovery()
     assert recovery.read_files() == {"inner/file": b"original"}
+
+
+@pytest.mark.parametrize("change", [("rm", "-r", "./parent"), ("mv", "./parent", "./hidden")])
+def test_tree_returns_from_its_removed_or_renamed_parent(recovery, change):
+    originals = {"parent/inner/a": b"first", "parent/inner/b": b"second"}
+    recovery.write_files(recovery.key, originals | {"parent/other": b"other"})
+    recovery.record_start_time()
+    recovery.write_files(recovery.key, {"parent/inner/a": b"garbage"})
+    recovery.run_change(recovery.key, *change)
+    recovery.write_files(recovery.key, {"parent": b"garbage"})
+
+    for _ in range(2):
+        recovery.run_recovery(path=f"{recovery.root}/parent/inner")
+        assert recovery.read_files(f"{recovery.root}/parent") == {"inner/a": b"first",
+                                                                  "inner/b": b"second"}
+    assert recovery.try_recovery(path=f"{recovery.root}/parent/absent").returncode == 1
+
+
+def test_later_files_return_with_their_renamed_directory(recovery):
+    recovery.write_files(recovery.owner, {"logs/old": b"old", "logs/current": b"first "})
+    recovery.record_start_time()
+    recovery.run_change(recovery.owner, "append", "-", "./logs/current")
+    recovery.write_files(recovery.owner, {"logs/inner/new": b"new"})
+    expected_tree = recovery.read_tree()
+    recovery.write_files(recovery.key, {"logs/old": b"garbage"})
+    recovery.run_change(recovery.key, "mv", "./logs", "./hidden")
+    recovery.run_change(recovery.key, "mv", "./hidden", "./other")
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_tree() == expected_tree
+
+
+def test_repetition_keeps_what_the_owner_has_replaced_since(recovery):
+    recovery.write_files(recovery.key, {"file": b"original"})
+    recovery.run_change(recovery.key, "mkdir", "./empty")
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "rm", "./empty")
+    recovery.write_files(recovery.key, {"file": b"garbage", "empty": b"garbage"})
+    recovery.run_recovery()
+    recovery.write_files(recovery.owner, {"file": b"later"})
+
+    recovery.run_recovery()
+
+    assert recovery.read_tree() == {"file": b"later", "empty": None}
 
 
 def test_empty_directory_does_not_block_the_recovery(recovery):
