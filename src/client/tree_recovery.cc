@@ -31,8 +31,9 @@ enum class Priority : uint8_t {
 // True for the errors that concern only one path.
 bool IsConflict(const absl::Status& status) {
   const ErrorReason reason = GetReason(status);
-  return IsBlockedByEntry(status) || reason == ErrorReason::kRetentionLocked ||
-         reason == ErrorReason::kFileChanged || reason == ErrorReason::kDirectoryNotEmpty;
+  return IsBlockedByEntry(status) || absl::IsDataLoss(status) ||
+         reason == ErrorReason::kRetentionLocked || reason == ErrorReason::kFileChanged ||
+         reason == ErrorReason::kDirectoryNotEmpty;
 }
 
 class TreeRecovery {
@@ -50,6 +51,7 @@ class TreeRecovery {
   Task<absl::StatusOr<UndeleteTreeResult>> Recover(std::vector<UndeleteConflict> conflicts) {
     result_.conflicts = std::move(conflicts);
     MarkSuccessorsOfRecoveredFiles();
+    FindLaterSnapshots();
     std::ranges::sort(history_.versions, {},
                       [this](const EntryVersion& version) { return GetSortKey(version); });
     SelectFiles();
@@ -73,6 +75,7 @@ class TreeRecovery {
   Priority GetPriority(const EntryVersion& version) const {
     if (version.IsLive() && destination_ != root_) return Priority::kAtOtherDestination;
     if (version.is_recovered) return Priority::kRecovered;
+    if (snapshot_ids_.contains(version.file_id)) return Priority::kNoPurgeKey;
     if (version.is_original || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs) {
       return Priority::kOriginal;
     }
@@ -108,7 +111,29 @@ class TreeRecovery {
     }
   }
 
+  // The files of a snapshot have the change times of their sources. One that has followed a newer
+  // version at its path was not there at the recovery time.
+  void FindLaterSnapshots() {
+    std::vector<const EntryVersion*> files;
+    for (const EntryVersion& entry : history_.versions) {
+      if (!entry.is_directory) files.push_back(&entry);
+    }
+    std::ranges::sort(files, {}, [](const EntryVersion* file) {
+      return std::tie(file->path, file->departure_sequence, file->deletion_sequence);
+    });
+    const EntryVersion* newest = nullptr;
+    for (const EntryVersion* file : files) {
+      if (newest == nullptr || newest->path != file->path || newest->version <= file->version) {
+        newest = file;
+      } else if (file->is_original) {
+        snapshot_ids_.insert(file->file_id);
+      }
+    }
+  }
+
   void SelectFiles() {
+    // An earlier recovery into another directory has made copies, which have other versions.
+    std::map<std::string, int64_t> copy_times;
     std::set<std::string> original_directory_paths;
     for (const EntryVersion& entry : history_.versions) {
       if (entry.is_directory && entry.is_original) original_directory_paths.insert(entry.path);
@@ -127,11 +152,15 @@ class TreeRecovery {
         continue;
       }
       file_paths_.insert(file.path);
+      if (file.IsLive() && destination_ != root_)
+        copy_times[file.path] = file.modification_time_unix_ns;
       selected_versions.push_back(file.version);
       if (!file.IsLive() || file.IsRenamed()) restored_files_.push_back(&file);
     }
     std::ranges::sort(selected_versions);
     for (const EntryVersion* file : unselected_files) {
+      const auto copy = copy_times.find(file->path);
+      if (copy != copy_times.end() && copy->second == file->modification_time_unix_ns) continue;
       // A later snapshot has the change times and versions of the originals.
       const bool is_missing = file->is_original &&
                               recovery_time_unix_ms_ != kEarliestRecoveryTimeUnixMs &&
@@ -203,7 +232,9 @@ class TreeRecovery {
 
   Task<> RestoreEntry(const EntryVersion* entry) {
     absl::Status status = absl::AlreadyExistsError("the file is still in its renamed directory");
-    if (entry->is_directory || !unremoved_ids_.contains(entry->file_id)) {
+    if (!entry->is_directory && destination_ != root_) {
+      status = co_await CopyFile(entry);
+    } else if (entry->is_directory || !unremoved_ids_.contains(entry->file_id)) {
       proto::MutationRequest request;
       request.mutable_undelete()->set_trash_id(entry->file_id);
       request.mutable_undelete()->set_destination(GetDestination(*entry));
@@ -219,6 +250,20 @@ class TreeRecovery {
     } else if (!entry->is_directory) {
       result_.conflicts.push_back({entry->trash_id, entry->GetLastPath()});
     }
+  }
+
+  // The file stays in the trash, where a later recovery of the tree itself needs it.
+  Task<absl::Status> CopyFile(const EntryVersion* entry) {
+    const FileReference reference = FileReference::FromId(entry->file_id);
+    CO_ASSIGN_OR_RETURN(FileInfo file, co_await core_.GetFileInfo(reference));
+    PublishOptions target = {.path = GetDestination(*entry),
+                             .create_parents = true,
+                             .attributes = std::move(file.attributes),
+                             .modification_time_unix_ns = file.modification_time_unix_ns};
+    // A symbolic link, which is empty, cannot be a source.
+    std::vector<ConcatenationSource> sources;
+    if (file.size > 0) sources.push_back({.file = reference});
+    co_return (co_await core_.Concatenate(std::move(sources), std::move(target), {})).status();
   }
 
   Task<> RestoreTime(const EntryVersion* directory) {
@@ -252,6 +297,7 @@ class TreeRecovery {
   std::map<std::string, const EntryVersion*> directories_;
   std::vector<const EntryVersion*> removed_files_;
   std::vector<const EntryVersion*> restored_files_;
+  std::set<uint64_t> snapshot_ids_;
   std::set<uint64_t> unremoved_ids_;
   UndeleteTreeResult result_;
   absl::Status failure_;

@@ -184,6 +184,33 @@ def test_repetition_keeps_what_the_owner_has_replaced_since(recovery):
     assert recovery.read_tree() == {"file": b"later", "empty": None}
 
 
+def test_snapshot_of_the_key_does_not_count_as_an_original(recovery):
+    recovery.write_files(recovery.owner, {"monday/file": b"monday"})
+    recovery.record_start_time()
+    recovery.write_files(recovery.owner, {"tuesday/file": b"tuesday"})
+    recovery.run_change(recovery.key, "rm", "-r", "./tuesday")
+    recovery.run_change(recovery.key, "snapshot", "./monday", "./tuesday")
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_files() == {"monday/file": b"monday", "tuesday/file": b"tuesday"}
+
+
+def test_recovery_into_another_directory_leaves_the_trash_as_it_is(recovery):
+    originals = {"file": b"original", "empty": b""}
+    recovery.write_files(recovery.key, originals)
+    recovery.record_start_time()
+    for _ in range(2):
+        recovery.write_files(recovery.key, dict.fromkeys(originals, b"garbage"))
+    destination = f"/{recovery.team_name}/trial"
+
+    for _ in range(2):
+        recovery.run_recovery("--to", destination)
+        assert recovery.read_files(destination) == originals
+    recovery.run_recovery()
+    assert recovery.read_files() == originals
+
+
 def test_empty_directory_does_not_block_the_recovery(recovery):
     recovery.write_files(recovery.key, {"data/file": b"original"})
     recovery.record_start_time()
