@@ -50,7 +50,12 @@ absl::Status LastingFaults::PrepareCluster() {
   }
   for (const char* directory : {"/lasting", kConstantDirectory, kChangingDirectory}) {
     RETURN_IF_ERROR(client_.RunTask(client_.core->CreateDirectory(directory)).status());
-    if (uses_cold_class_) RETURN_IF_ERROR(SetClass(directory, StorageClass::kCold));
+    if (!uses_cold_class_) continue;
+    // No code may fit while the masters still evacuate a rack for its earlier outages.
+    RETURN_IF_ERROR(RetryOperation([&] {
+      const absl::Status status = SetClass(directory, StorageClass::kCold);
+      return absl::IsFailedPrecondition(status) ? absl::UnavailableError(status.message()) : status;
+    }));
   }
   return WriteFiles(random_.GetInRange(12, 48));
 }
