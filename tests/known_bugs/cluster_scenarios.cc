@@ -7,7 +7,6 @@
 #include "runtime/synchronization.h"
 #include "simulation/harness/control_fixture.h"
 #include "simulation/harness/reader_crowd.h"
-#include "simulation/harness/silent_rack_fixture.h"
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/repair/last_replica_fixture.h"
 
@@ -54,10 +53,6 @@ TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
       2s, [&] { crowd.emplace(*cluster_, 200, "/data/file", content_.Slice(0, 32 * kMiB)); });
   RecordProperty("excess_seconds", absl::StrCat(MeasureRackRepair()));
   EXPECT_OK(crowd.value().WaitForReaders().status);
-}
-
-TEST_F(SilentRackTest, SilentRackBesideReadersOnFullLinks) {
-  RecordProperty("max_wait_seconds", absl::StrCat(MeasureMaxWaitSeconds(/*rack_index=*/2)));
 }
 
 TEST_F(ClusterScenario, ReadersBesideASlowCacheServer) {

@@ -80,11 +80,13 @@ def test_short_repair_beside_readers_of_one_file_meets_the_bound(measure_scenari
     check_promise(seconds <= 0, f"the repair exceeded its bound by {seconds} s")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_reads_on_full_links_leave_a_silent_rack_within_five_seconds(measure_scenario):
-    """Not strict, because most changes alter the schedule."""
-    seconds = measure_scenario("SilentRackBesideReadersOnFullLinks", "max_wait_seconds")
-    check_promise(seconds <= 5, f"a reader waited for {seconds} s")
+    """The worst of 100 schedules decides, of which about one in 15 misses the target."""
+    for index in range(100):
+        seconds = measure_scenario(
+            f"SilentRackBesideReadersOnFullLinks/{index}", "max_wait_seconds")
+        check_promise(seconds <= 5, f"a reader waited for {seconds} s in schedule {index}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
