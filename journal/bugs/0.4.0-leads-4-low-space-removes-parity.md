@@ -8,7 +8,7 @@
 
 **Fix.** A nearly full cluster replaces such stripes, one at a time if need be, and silent servers count with their last heartbeat. Only when full disks refuse all writes are a few stripes removed. The removal of half-vacant stripes in a cluster with too few servers is gone too. See [the design](../stripe-release.md).
 
-A model that tested this found that the members of such a stripe then waited for 16 writable chunks, which a small purge never frees. One new stripe at a time may now use all the space too (`MembersOfARemovedStripeRegainParityInTheFreedSpace`). Its script still fails, with a job that stays pending or is repeated. The likely reason is that the encoder stores both parity chunks on one disk first, and no disk has gained room for two.
+A model that tested this found that the members of such a stripe then waited for 16 writable chunks, which a small purge never frees. One new stripe at a time may now use all the space too (`MembersOfARemovedStripeRegainParityInTheFreedSpace`). Its script still failed in one of two runs, with a job that stayed pending or was repeated. The likely reason is that the encoder stores both parity chunks on one disk first, and no disk has gained room for two.
 
 **Rejected.** Hysteresis alone: the removal at 91% was needless however long the condition lasted.
 
