@@ -6,7 +6,7 @@
 
 **Cause.** Repair and moves ignore pending stripes, and the log checks only the members with one copy.
 
-**Fix.** The leader commits a cold stripe only if all its members have healthy replicas within the limits of its code.
+**Fix.** The leader commits a cold stripe only if all its members have healthy replicas within the limits of its code, and none has a surplus: in a second seed, a trim just before the commit removed the replica that the check had counted.
 
 **Rejected.** Making repair avoid pending stripes: a repair must not wait for an encoding job.
 

@@ -24,6 +24,16 @@ bool IsIntact(const LeaderContext& context, const Stripe& stripe) {
   return stripe.IsCold() || MeasureStripeSpread(server_sets) != StripeSpread::kNone;
 }
 
+// True if a data member has a surplus replica, which may be the one that the spread counts on.
+bool AwaitsTrim(LeaderTerm& term, const Stripe& stripe) {
+  const LeaderContext& context = term.GetContext();
+  return std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId chunk_id) {
+    const RedundancyPolicy policy(
+        context.GetChunks().FindChunk(chunk_id)->is_single_copy ? 1 : kReplicaCount);
+    return policy.HasSurplus(ListGoodDisks(context, chunk_id).size());
+  });
+}
+
 // True if the parity and vacant members of the standard `stripes` are to be held for a backup.
 bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
                        std::span<const Stripe* const> stripes) {
@@ -69,9 +79,9 @@ absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
           absl::StrFormat("stripe was aborted: stripe_id=%d", commit.stripe_id()));
     }
     // Repair and moves ignore pending stripes.
-    if (stripe->IsCold() && !IsIntact(term.GetContext(), *stripe)) {
+    if (stripe->IsCold() && (!IsIntact(term.GetContext(), *stripe) || AwaitsTrim(term, *stripe))) {
       return absl::AbortedError(absl::StrFormat(
-          "a cold stripe has lost a member or its spread since its start: stripe_id=%d",
+          "a cold stripe lacks a member or its spread, or awaits a trim: stripe_id=%d",
           commit.stripe_id()));
     }
     chunk_ids.insert(stripe->GetDataChunkIds().begin(), stripe->GetDataChunkIds().end());
