@@ -142,6 +142,15 @@ Task<absl::StatusOr<FileInfo>> ClientCore::WriteFile(PublishOptions target, Buff
       WriteAndClose(*context_, CreateFile(std::move(target)), std::move(data)));
 }
 
+Task<absl::StatusOr<FileInfo>> ClientCore::WriteSmallStagingFile(uint64_t file_id, Buffer data) {
+  proto::Commit commit;
+  commit.mutable_file()->set_file_id(file_id);
+  commit.mutable_write_at();
+  co_await context_->WaitForBandwidth(data.size());
+  co_return co_await context_->small_write_limiter.RunOperation(
+      small_file_writer_->CommitData(std::move(commit), std::move(data), std::stop_token()));
+}
+
 Task<absl::StatusOr<std::shared_ptr<StreamWriter>>> ClientCore::OpenAppender(FileReference file) {
   absl::StatusOr<FileInfo> info = co_await GetFileInfo(file);
   if (absl::IsNotFound(info.status()) && file.file_id == 0) {

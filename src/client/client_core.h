@@ -185,6 +185,9 @@ class ClientCore {
   // For the requests that have no method of their own.
   Task<absl::StatusOr<proto::QueryResponse>> SendQuery(proto::QueryRequest request);
   Task<absl::StatusOr<proto::MutationResponse>> ApplyMutation(proto::MutationRequest request);
+  // Like WriteAt() at offset zero, but batched as WriteFile() is. `data` has 1 to
+  // kMaxSmallFileBytes bytes.
+  Task<absl::StatusOr<FileInfo>> WriteSmallStagingFile(uint64_t file_id, Buffer data);
   // See ClientSession.
   Task<absl::Status> SetMirrorRun(proto::MirrorRun run);
 

@@ -112,6 +112,15 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
     sources.push_back({FileReference::FromId(part.file_id), {0, part.length}, part.version});
   }
   Client& client = small_file_clients_.SelectClient();
+  // The masters admit few concatenations at a time, because each reserves the memory of the
+  // largest.
+  if (const ContentPart& staged = content.staged;
+      content.base.length == 0 && staged.length > 0 && staged.hole_bytes == 0) {
+    absl::StatusOr<FileInfo> copy =
+        client.PublishStagingFile(staged.file_id, staged.length, target).Get();
+    DiscardIfFull(copy.status(), staged.file_id);
+    return copy;
+  }
   if (!sources.empty()) {
     std::vector<uint64_t> discarded_ids;
     if (content.staged.file_id != 0) discarded_ids.push_back(content.staged.file_id);
@@ -185,9 +194,11 @@ absl::StatusOr<FileGaps> FileCopier::FillStagingFile(Transfer& transfer,
   const uint64_t size = transfer.range.length;
   if (staging_file.size == 0 && transfer.range.offset == 0 && size <= kMaxSmallFileBytes) {
     ASSIGN_OR_RETURN(Buffer data, ReadSmallFile(transfer));
-    ASSIGN_OR_RETURN(
-        FileInfo staged,
-        small_file_clients_.SelectClient().WriteAt(reference, 0, std::move(data)).Get());
+    ClientLoop& loop = ClientLoop::FromClient(small_file_clients_.SelectClient());
+    ASSIGN_OR_RETURN(FileInfo staged,
+                     loop.StartOperation(loop.GetCore().WriteSmallStagingFile(staging_file.file_id,
+                                                                              std::move(data)))
+                         .Get());
     return FileGaps{std::move(staged)};
   }
   ASSIGN_OR_RETURN(std::vector<FileRange> holes, source_->ListHoles(transfer.file, transfer.range));

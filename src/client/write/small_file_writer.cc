@@ -17,13 +17,21 @@ SmallFileWriter::SmallFileWriter(ClientContext& context)
 
 Task<absl::StatusOr<FileInfo>> SmallFileWriter::WriteFile(PublishOptions target, Buffer data,
                                                           std::stop_token stop_token) {
+  proto::Commit commit;
+  *commit.mutable_create() = EncodePublishOptions(target);
+  return CommitData(std::move(commit), std::move(data), std::move(stop_token));
+}
+
+Task<absl::StatusOr<FileInfo>> SmallFileWriter::CommitData(proto::Commit commit, Buffer data,
+                                                           std::stop_token stop_token) {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await context_.memory.writes.AcquireBytes(
                                                           data.size(), /*is_continuation=*/false));
   const Promise<absl::StatusOr<proto::MutationResponse>> promise(context_.runtime);
   if (queue_.empty()) context_.runtime.Spawn(WriteNextBatch());
-  queue_.push_back(
-      {.data = std::move(data), .response = promise, .stop_token = std::move(stop_token)});
-  *queue_.back().commit.mutable_create() = EncodePublishOptions(target);
+  queue_.push_back({.data = std::move(data),
+                    .commit = std::move(commit),
+                    .response = promise,
+                    .stop_token = std::move(stop_token)});
   CO_ASSIGN_OR_RETURN(const auto response, *co_await promise.TakeValue());
   co_return DecodeFileInfo(response.file());
 }

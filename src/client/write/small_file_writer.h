@@ -23,6 +23,9 @@ class SmallFileWriter {
   // `data` has 1 to kMaxSmallFileBytes bytes. A stop request prevents a commit that has not begun.
   Task<absl::StatusOr<FileInfo>> WriteFile(PublishOptions target, Buffer data,
                                            std::stop_token stop_token);
+  // Like WriteFile(), for the placement that `commit` has.
+  Task<absl::StatusOr<FileInfo>> CommitData(proto::Commit commit, Buffer data,
+                                            std::stop_token stop_token);
 
  private:
   struct File {
