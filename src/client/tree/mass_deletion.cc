@@ -18,7 +18,8 @@ absl::Status CheckMassDeletion(const PlannedDisplacement& displacement) {
   }
   if (displacement.has_source_files) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
-      "the source %s is empty or has only directories, so %d files in %s would be deleted; nothing "
+      "the source %s is empty or has only directories, so %d entries of %s would be deleted; "
+      "nothing "
       "was changed",
       displacement.source_path, displacement.displaced_file_count, displacement.destination_path));
 }

@@ -27,6 +27,7 @@ class TransferPlanner final : public TreePairVisitor {
       return options_.delete_extraneous &&
              VisitDeletedEntry(pair, ancestors_.back().is_deleted_early);
     }
+    has_source_entries_ |= !pair.path.empty();
     has_source_files_ |= !IsDirectory(pair.source);
     if (pair.destination == nullptr || IsDirectory(pair.source) == IsDirectory(pair.destination)) {
       return VisitCopiedEntry(pair);
@@ -57,6 +58,7 @@ class TransferPlanner final : public TreePairVisitor {
     }
   }
 
+  bool HasSourceEntries() const { return has_source_entries_; }
   bool HasSourceFiles() const { return has_source_files_; }
   uint64_t GetDestinationFileCount() const { return destination_file_count_; }
   TransferPlan TakePlan() { return std::move(plan_); }
@@ -172,6 +174,7 @@ class TransferPlanner final : public TreePairVisitor {
   const mode_t file_mode_mask_;
   TransferPlan plan_;
   std::vector<Ancestor> ancestors_;
+  bool has_source_entries_ = false;
   bool has_source_files_ = false;
   uint64_t destination_file_count_ = 0;
 };
@@ -206,9 +209,11 @@ absl::StatusOr<TransferPlan> PlanTransfer(const TreeReader& source, const TreeRe
   const TreeComparison comparison = {source, destination, std::move(filter), options.stop_token};
   RETURN_IF_ERROR(comparison.VisitTrees(roots, planner));
   TransferPlan plan = planner.TakePlan();
-  const uint64_t deleted_file_count =
+  uint64_t deleted_file_count =
       std::ranges::count(plan.early_deletions, false, &PlannedDeletion::is_directory) +
       std::ranges::count(plan.late_deletions, false, &PlannedDeletion::is_directory);
+  // A mount point without its file system must not remove a tree of empty directories either.
+  if (!planner.HasSourceEntries()) deleted_file_count = plan.late_deletions.size();
   RETURN_IF_ERROR(CheckMassDeletion({.source_path = source.GetFullPath(""),
                                      .destination_path = destination.GetFullPath(""),
                                      .has_source_files = planner.HasSourceFiles(),

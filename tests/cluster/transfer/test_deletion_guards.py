@@ -18,6 +18,13 @@ def test_source_with_only_directories_deletes_nothing(trees):
     assert trees.read_destination() == {"file": b"1"}
 
 
+def test_empty_source_deletes_no_directory(trees):
+    trees.write_destination({"inbox": None})
+
+    assert "is empty" in trees.get_error("--delete")
+    assert trees.read_destination() == {"inbox": None}
+
+
 def test_pattern_that_cannot_match_deletes_nothing(trees, directory):
     trees.write_source({"file": b"1"})
     trees.write_destination({"1.exr": b"only copy"})
