@@ -279,10 +279,12 @@ def test_entries_that_the_destination_has_lost_are_restored(mirror):
     mirror.run_sync("--delete")
     mirror.change_destination("rm", "-r", "./deleted")
     mirror.change_destination("rm", "--purge", "./purged")
-    mirror.change_destination("mv", "./moved", "./elsewhere")
 
+    assert mirror.run_sync("--delete")["copied_bytes"] == 4
+    mirror.check_equal_trees()
+    mirror.change_destination("mv", "./moved", "./elsewhere")
     assert "someone else has written" in mirror.get_error("--delete")
-    assert mirror.run_sync("--delete", "--overwrite")["copied_bytes"] == 4
+    assert mirror.run_sync("--delete", "--overwrite")["copied_bytes"] == 0
     mirror.check_equal_trees()
 
 
