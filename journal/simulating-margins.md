@@ -37,10 +37,20 @@ All are from simulation only. A seed replays only on its revision.
 |---|---|---|
 | A chunk never gets parity beside a hung disk | [The confirmation of its seal](bugs/0.4.0-simulator-1-unconfirmed-seal-prevents-parity.md) waited for a trimmed replica | Fixed, 9782206d |
 | Moving a member with three copies takes a cold file from six servers to five | Moves and trims ignored its position in the cold stripe | Fixed, f9c2a6d1 |
-| A cold replacement does the same | Repair and moves ignore pending stripes, and the commit checked only single copies | Fixed, a55b4e36, except for a trim that is proposed just before the commit |
+| A cold replacement does the same | Repair and moves ignore pending stripes, and the commit checked only single copies | Fixed, a55b4e36 and 639d9194 |
 | Members behind a blocked port are not rebuilt, and encoding pauses | Copies from the unreachable server were retried without end | Fixed, f1ebf114 and 1198b627 |
 | A crowded cold stripe is never spread | Two matchings disagreed, so each survey's move was dropped | Fixed, 1c989d27 |
 | Three simultaneous moves put five members of a standard stripe on one server set, in five racks of two with one rack lost | Not found | Seen once, before 426b45ca |
+
+## Still open
+
+On c8b4bcdd, 5 of the `parity` seeds 3001 to 3200 failed, and 1 of 124 `cold` seeds from 3001 on. The checks are therefore an option, and CI does not run them. No seed lost data of a file.
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| `parity` 3011, 3025, 3172, 3200 | While a rack is off but not dead, a merge or a move takes a chunk from three further servers to two | The spread counts the replicas on silent servers. 3200 was not traced |
+| `cold` 3099 | After a rack returns, trims take a cold file from six servers to five | Simultaneous trims of members with three copies each count on the other's surplus replica |
+| `parity` 3078 | A vacant member without any replica is held for a backup after its stripe is replaced, so nothing can rebuild it | The hold of a replaced stripe includes that member |
 
 ## Cost
 
