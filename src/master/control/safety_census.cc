@@ -5,6 +5,7 @@
 
 #include "master/control/placement/cold_layout.h"
 #include "master/control/repair/stripe_outages.h"
+#include "metadata/cluster/cold_spread.h"
 
 namespace rackfs {
 namespace {
@@ -228,6 +229,7 @@ bool SafetyCensus::IsCrowded(const Stripe& stripe) const {
   ColdLayout layout(context_.GetCatalog(), stripe);
   bool has_single_copy = false;
   bool exceeds_limit = false;
+  DiskList first_disks;
   for (const ChunkId chunk_id : stripe.chunk_ids) {
     const ChunkRecord& record = *chunks.FindChunk(chunk_id);
     has_single_copy |= record.is_single_copy && IsUsedByFile(record);
@@ -240,8 +242,12 @@ bool SafetyCensus::IsCrowded(const Stripe& stripe) const {
       }
     }
     exceeds_limit = exceeds_limit || (!disks.empty() && !layout.AddMember(disks));
+    if (!disks.empty()) first_disks.push_back(disks.front());
   }
-  return has_single_copy && exceeds_limit;
+  // Release 0.4.0 let members share a host, and the cluster may have too few hosts to part them.
+  // The tolerance accounts for that.
+  return has_single_copy && exceeds_limit &&
+         !ValidateColdSpread(context_.GetServers(), stripe, first_disks).ok();
 }
 
 DomainSet SafetyCensus::ListDomains(const ReplicaList& replicas, size_t level) const {

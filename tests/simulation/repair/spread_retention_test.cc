@@ -231,6 +231,24 @@ TEST_F(SpreadRetentionTest, ColdStripesHaveOneMemberOnEachHostAlsoAfterARebuild)
   EXPECT_EQ(CountMembersOnOneHost(), 1);
 }
 
+TEST_F(SpreadRetentionTest, ColdStripeThatOnlySharesHostsBlocksNoRestartAndNoDrain) {
+  SetTopology(10, 2);
+  StartColdCluster();
+  // Release 0.4.0 placed stripes without regard to hosts.
+  ShareHosts();
+  const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts =
+      options_.reported_hosts;
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(30s);
+  ASSERT_EQ(CountMembersOnOneHost(), 2);
+
+  EXPECT_EQ(FetchStatus().cold().crowded_stripes(), 0U);
+  const std::string name = ListMemberServers(1).front()->GetName();
+  EXPECT_TRUE(WaitUntil([&] { return Drain(name)->remaining_replicas() == 0; }))
+      << Drain(name)->wait_cause();
+}
+
 TEST_F(SpreadRetentionTest, EvacuationOfWorkingDisksCrowdsNoColdStripe) {
   SetTopology(7, 2);
   StartColdCluster();

@@ -5,6 +5,7 @@
 #include "common/chunk_generation.h"
 #include "master/control/placement/cold_layout.h"
 #include "master/control/repair/chunk_assessment.h"
+#include "metadata/cluster/cold_spread.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -194,18 +195,22 @@ bool DeletionChecker::IsColdStripeAtRisk(DiskIndex disk, ChunkId chunk_id) const
   if (stripe == nullptr) return false;
   ColdLayout layout(context_.GetCatalog(), *stripe);
   bool is_spread = true;
+  DiskList first_disks;
   for (const ChunkId member_id : stripe->chunk_ids) {
     const DiskList disks = ListGoodDisks(context_, member_id);
     if (disks.empty()) return true;
+    first_disks.push_back(disks.front());
     if (member_id != chunk_id) is_spread &= layout.AddMember(disks);
   }
   const bool has_position = ColdLayout(layout).AddMember(ListGoodDisks(context_, chunk_id));
   // A dead disk adds nothing to the spread.
   const ServerTable& servers = context_.GetServers();
   if ((is_spread && has_position) || !servers.IsDiskAvailable(disk)) return false;
-  // A full disk may have to make room for the moves, but keeps a replica that improves the spread.
-  return servers.GetDisk(disk).is_draining || !IsNearlyFull(disk) ||
-         (!has_position && layout.AddMember({&disk, 1}));
+  if (!has_position && layout.AddMember({&disk, 1})) return true;
+  // A replica that does not improve the spread may have to make room on a full disk. Nor does it
+  // wait for members that only share hosts, of which the cluster may have too few.
+  return (servers.GetDisk(disk).is_draining || !IsNearlyFull(disk)) &&
+         !ValidateColdSpread(servers, *stripe, first_disks).ok();
 }
 
 }  // namespace rackfs

@@ -10,6 +10,8 @@ ColdExcess ColdOccupancy::ComputeExcess(DiskIndex disk) const {
   for (const DiskIndex other_disk : disks_) {
     const DiskView& other = catalog_.GetDisk(other_disk);
     server_count += other.GetHost() == view.GetHost() ? 1 : 0;
+    // Of the chunkservers of a used host, an unused one is better.
+    server_count += view.host_server_count > 1 && other.server == view.server ? 1 : 0;
     zone_count += other.GetDomain().GetZoneKey() == view.GetDomain().GetZoneKey() ? 1 : 0;
     rack_count += other.rack == view.rack ? 1 : 0;
   }
