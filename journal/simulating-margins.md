@@ -48,7 +48,8 @@ On c8b4bcdd, 5 of the `parity` seeds 3001 to 3200 failed, and 1 of 124 `cold` se
 
 | Seeds | Violation | Cause |
 |---|---|---|
-| `parity` 3011, 3025, 3172, 3200 | While a rack is off but not dead, a merge or a move takes a chunk from three further servers to two | The spread counts the replicas on silent servers. 3200 was not traced |
+| `parity` 3011, 3025, 3172 | While a rack is off but not dead, a merge or a move takes a chunk from three further servers to two | The spread counts the replicas on silent servers |
+| `parity` 3200 | A change of replicas in a standard stripe takes a chunk from three servers to two, without a detectably silent server | Not traced |
 | `cold` 3099 | After a rack returns, trims take a cold file from six servers to five | Simultaneous trims of members with three copies each count on the other's surplus replica |
 | `parity` 3078 | A vacant member without any replica is held for a backup after its stripe is replaced, so nothing can rebuild it | The hold of a replaced stripe includes that member |
 

@@ -17,6 +17,6 @@ Those samples show no regression. The earlier count of five in twelve seeds is f
 `admitted_requests_on_an_overloaded_link_take_under_two_seconds` and `reads_on_full_links_leave_a_silent_rack_within_five_seconds`. Choosing other seeds would have hidden the misses again.
 
 `ExcessIsRefusedIfOneLinkLimitsManyDisks` and `ReadsOnFullLinksLeaveASilentRack` keep their seeds, loads and all other assertions, and the former keeps 2 s at the factors 2 and 5.
-An expected failure cannot detect a regression, so both also fail at twice the target.
+An expected failure cannot detect a regression, so both also fail just above the worst measured value, at 2.7 s and 6 s.
 
-**Cost.** No ordinary test detects a p99 between 2 and 4 s at the factor 1.25, or a pause between 5 and 10 s.
+**Cost.** No ordinary test detects a p99 between 2 and 2.7 s at the factor 1.25, or a pause between 5 and 6 s. A change of the schedules can still exceed those bounds.

@@ -99,10 +99,10 @@ TEST_F(PopularFileTest, ReadersFallBackToTheReplicasIfAllOtherServersAreSilent) 
   });
 }
 
-// Some schedules miss the target of 5 s. tests/known_bugs judges it, and twice the target only
-// detects a further regression.
+// Some schedules miss the target of 5 s. tests/known_bugs judges it, and this bound, just above
+// the worst measured schedule, detects a further regression.
 TEST_F(SilentRackTest, ReadsOnFullLinksLeaveASilentRack) {
-  EXPECT_LE(MeasureMaxWaitSeconds(/*rack_index=*/0), 10);
+  EXPECT_LE(MeasureMaxWaitSeconds(/*rack_index=*/0), 6);
 }
 
 TEST_F(PopularFileTest, CachedCopiesDoNotCountAsRedundancy) {

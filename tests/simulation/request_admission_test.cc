@@ -106,9 +106,9 @@ TEST_P(OverloadFactorTest, ExcessIsRefusedIfOneLinkLimitsManyDisks) {
   StartLoad();
   load_->OfferLoad(0.8 * kLinkCapacityBytesPerSecond, 10s);
   for (const RequestOutcome& outcome : load_->TakeOutcomes()) ASSERT_OK(outcome.status);
-  // Most seeds miss the target of 2 s at the factor 1.25. tests/known_bugs judges it, and twice the
-  // target only detects a further regression.
-  ExpectOverloadIsRefused(GetParam(), kLinkCapacityBytesPerSecond, GetParam() < 2 ? 4 : 2);
+  // Most seeds miss the target of 2 s at the factor 1.25. tests/known_bugs judges it, and this
+  // bound, just above the worst measured seed, detects a further regression.
+  ExpectOverloadIsRefused(GetParam(), kLinkCapacityBytesPerSecond, GetParam() < 2 ? 2.7 : 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2, 5));
