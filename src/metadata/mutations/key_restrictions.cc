@@ -91,7 +91,8 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, uint64_t key_id,
       !inode.IsDirectory() && inode.state == InodeState::kLinked &&
       (inode.link_sequence > previous_sequence || FindChangedEntry(request))) {
     tables_.sessions.RecordChangedFile(tables_.sessions.GetMutable(session_id_), file_id,
-                                       inode.change_time_unix_ns);
+                                       inode.change_time_unix_ns,
+                                       tree_.GetTimeUnixNs() - kMaxWriteGap.count());
   }
   return absl::OkStatus();
 }

@@ -49,6 +49,23 @@ TEST_F(Level5KeyRestrictionsTest, CopiesAFileThatAnotherClientHasJustWritten) {
   EXPECT_EQ(CountTrashEntries(), 1);
 }
 
+TEST_F(Level5KeyRestrictionsTest, ExtendsThousandsOfFilesInTurnWithoutCopies) {
+  constexpr int kFileCount = 2500;
+  AddKey("options {forbids_purge: true}");
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_OK(Mutate(StrFormat("open_or_create_file {path: '/video/%d'}", index)));
+    AdvanceTime(1);
+  }
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+
+  for (int index = 0; index < 2 * kFileCount; ++index) {
+    ASSERT_OK(Mutate(
+        StrFormat("truncate {file {path: '/video/%d'} size: %d}", index % kFileCount, index + 1)));
+  }
+
+  EXPECT_EQ(CountTrashEntries(), 0);
+}
+
 TEST_F(Level5KeyRestrictionsTest, FillsTheHolesOfANewFileWithoutCopies) {
   AddKey("options {forbids_purge: true}");
   ASSERT_OK(Mutate("open_or_create_file {path: '/video/file'}"));

@@ -1,6 +1,7 @@
 #include "metadata/teams/session_table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace rackfs::metadata {
 
@@ -21,16 +22,19 @@ void SessionTable::AdvanceFirstPending(Session& session, uint64_t sequence) {
   }
 }
 
-void SessionTable::RecordChangedFile(Session& session, FileId file_id,
-                                     int64_t change_time_unix_ns) {
+void SessionTable::RecordChangedFile(Session& session, FileId file_id, int64_t change_time_unix_ns,
+                                     int64_t expired_unix_ns) {
   auto& files = session.changed_files;
   const int64_t previous_count = std::ssize(files);
-  if (files.size() >= kMaxChangedFileCount && !files.contains(file_id)) {
+  // Examining only powers of two keeps the amortized cost constant.
+  if (std::has_single_bit(files.size()) && !files.contains(file_id)) {
     std::vector<int64_t> times;
     for (const auto& file : files) times.push_back(file.second);
     const auto median = times.begin() + std::ssize(times) / 2;
     std::ranges::nth_element(times, median);
-    absl::erase_if(files, [&](const auto& file) { return file.second <= *median; });
+    if (*median <= expired_unix_ns || files.size() >= kMaxChangedFileCount) {
+      absl::erase_if(files, [&](const auto& file) { return file.second <= *median; });
+    }
   }
   files[file_id] = change_time_unix_ns;
   memory_.AddBytes(session.team_id, (std::ssize(files) - previous_count) * kChangedFileBytes);

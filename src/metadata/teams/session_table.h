@@ -58,8 +58,10 @@ class SessionTable {
   // Discards the results below `sequence`, unless `first_pending_sequence` is already higher.
   void AdvanceFirstPending(Session& session, uint64_t sequence);
 
-  // Forgets the older half of `changed_files` when that is full.
-  void RecordChangedFile(Session& session, FileId file_id, int64_t change_time_unix_ns);
+  // Can forget the older half of `changed_files`, if that is full or the half is not later than
+  // `expired_unix_ns`.
+  void RecordChangedFile(Session& session, FileId file_id, int64_t change_time_unix_ns,
+                         int64_t expired_unix_ns = INT64_MIN);
 
   void ChargeLocks(const Session& session, int64_t lock_count) {
     memory_.AddBytes(session.team_id, lock_count * kLockBytes);
@@ -71,7 +73,7 @@ class SessionTable {
  private:
   static constexpr size_t kShardCount = 251;
   // Decides the results of logged commands.
-  static constexpr size_t kMaxChangedFileCount = 1024;
+  static constexpr size_t kMaxChangedFileCount = 1 << 17;
 
   Shards shards_{kShardCount};
   absl::btree_map<TeamId, size_t> session_counts_;
