@@ -14,6 +14,9 @@ Stamps are not in the log, so this protects level 4 too. Level 5 also stores the
 | Force the logged times of backups to increase | After a clock that was a year ahead, the age of the backup would be zero for a year, and its alert silent |
 | No new field: compare the newest stamp's time for equality | A server that was down, or one that the restored masters have stamped, makes "newest" ambiguous |
 
-**Remains.** The time still decides for a stamp that 0.4.0 wrote, and at level 4 once the frozen state has itself been backed up. Between two restores that were both accepted, it can also be the only evidence of a later backup.
+**Regression.** A model that tested the fix restored the latest backup after an older one with a greater log index had been accepted, and was asked for the option. The stamps of that later epoch named an inherited backup
+from a log that had diverged. Such an index now counts only against a state of the first epoch (`LatestBackupNeedsNoOptionAfterAnOlderOneWithAGreaterLogIndex`).
+
+**Remains.** A backup that was taken during a freeze needs the option once that freeze has been accepted, as in 0.4.0. The time still decides for a stamp that 0.4.0 wrote, and at level 4 once the frozen state has itself been backed up. Between two restores that were both accepted, it can also be the only evidence of a later backup.
 
 **Tests.** `BackupClockTest.OlderBackupWithALaterTimeNeedsTheOption`, `LatestBackupWithAnEarlierTimeNeedsNoOption` and `BackupAfterAnAcceptanceIsLaterThanOneOfTheLostHistory`.

@@ -230,6 +230,24 @@ TEST_F(BackupClockTest, BackupAfterAnAcceptanceIsLaterThanOneOfTheLostHistory) {
   EXPECT_THAT(AcceptRestore().message(), ::testing::HasSubstr("--discard-later-backup"));
 }
 
+TEST_F(BackupClockTest, LatestBackupNeedsNoOptionAfterAnOlderOneWithAGreaterLogIndex) {
+  StartCluster(1);
+  CreateBackup("first");
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(absl::StrFormat("/%d", index))));
+  }
+  CreateBackup("second");
+  RestoreBackup("first");
+  ASSERT_OK(AcceptOlderRestore());
+  CreateBackup("third");
+  RestoreBackup("second");
+  ASSERT_OK(AcceptOlderRestore());
+
+  RestoreBackup("third");
+
+  EXPECT_OK(AcceptRestore());
+}
+
 TEST_F(BackupClockTest, RestoredBackupWithAFutureTimeDoesNotEndTheProtection) {
   AcceptBackupWithFutureTime();
   RestartMastersFromSnapshot();

@@ -20,11 +20,12 @@ bool NamesLaterBackup(const proto::LeaderStamp& stamp, const ClusterState& state
   // Only the time remains in a stamp of an earlier release, or in a frozen state of level 4 that
   // has been backed up.
   if (stamp.backup_log_index() == 0 || !known_log_index) return has_later_time;
-  if (stamp.backup_log_index() > *known_log_index) return true;
-  // The log of a later epoch may have diverged from this one, so a lower index does not prove that
-  // `state` has the backup.
-  return stamp.epoch() > state.GetEpoch() &&
-         (stamp.backup_log_index() > stamp.epoch_start_log_index() || has_later_time);
+  const bool has_later_index = stamp.backup_log_index() > *known_log_index;
+  if (stamp.epoch() == state.GetEpoch()) return has_later_index;
+  if (stamp.backup_log_index() > stamp.epoch_start_log_index()) return true;
+  // The later epoch has inherited its backup from an unknown one, whose log may have diverged from
+  // this one. Only the first epoch is known to be no later than that.
+  return has_later_time || (has_later_index && state.GetEpoch() == 0);
 }
 
 }  // namespace rackfs
