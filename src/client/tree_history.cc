@@ -116,6 +116,7 @@ class HistoryReader {
         .is_original = is_original,
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
+        .has_recovery_time = file.recovery_time_unix_ms() != 0,
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
     if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())

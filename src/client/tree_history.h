@@ -38,6 +38,8 @@ struct EntryVersion {
   bool has_renamed_ancestor = false;
   // A recovery to the same time has restored it.
   bool is_recovered = false;
+  // A recovery to any time has restored it.
+  bool has_recovery_time = false;
   bool is_changed_by_no_purge_key = false;
 };
 

@@ -107,7 +107,7 @@ class TreeRecovery {
       const auto recovered = deletion_sequences.find(file.path);
       file.is_recovered |= recovered != deletion_sequences.end() && !file.is_directory &&
                            file.deletion_sequence > recovered->second &&
-                           !file.is_changed_by_no_purge_key;
+                           !file.is_changed_by_no_purge_key && !file.has_recovery_time;
     }
   }
 

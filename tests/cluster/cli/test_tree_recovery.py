@@ -255,6 +255,20 @@ def test_retention_lock_blocks_only_its_path(recovery):
     assert recovery.read_files(destination)["locked"] == b"first"
 
 
+def test_recovery_returns_to_a_time_that_was_tried_before(recovery):
+    times = {}
+    for content in b"monday", b"tuesday":
+        recovery.write_files(recovery.owner, {"file": content})
+        recovery.record_start_time()
+        times[content] = recovery.start_time
+    recovery.write_files(recovery.key, {"file": b"garbage"})
+
+    for expected in b"monday", b"tuesday", b"monday", b"tuesday":
+        recovery.start_time = times[expected]
+        recovery.run_recovery()
+        assert recovery.read_files() == {"file": expected}
+
+
 def test_recovery_can_be_repeated_with_an_earlier_time(recovery):
     recovery.write_files(recovery.key, {"first": b"original", "second": b"original"})
     recovery.record_start_time()
