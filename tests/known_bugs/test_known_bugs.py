@@ -21,6 +21,7 @@ TIMEOUT_SECONDS = 600
 DETERMINISTIC_SCRIPTS = [
     "drained_racks_block_the_server_quorum.py",
     "formatted_masters_of_a_grown_group_start_a_new_cluster.py",
+    "latest_backup_needs_the_discard_option.py",
     "legacy_chunk_hides_its_intact_blocks.py",
     "mirror_copies_every_snapshot_in_full.py",
     "restore_on_new_hosts_finds_no_chunkserver.py",

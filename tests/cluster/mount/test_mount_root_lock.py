@@ -34,7 +34,7 @@ def evict_dentries(root):
     assert ctypes.CDLL(None).mount(None, bytes(root), None, MS_REMOUNT, None) == 0
 
 
-def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
+def measure_fsync_beside_a_rename(cluster, root, evicts_dentries, create_mount_client=None):
     """Returns the seconds that both calls need after another client has changed the size."""
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/data")
@@ -43,11 +43,12 @@ def measure_fsync_beside_a_rename(cluster, root, evicts_dentries):
     servers = cluster.get_nodes(role="chunkserver")
     client = CommandLine(cluster.config_file)
     client.program[:0] = ["sh", "-c", 'read line && exec "$@"', "sh"]
+    mount_client = create_mount_client() if create_mount_client else cluster
     with (client.start_command("truncate", "/data/file", "--size=200",
                                stdin=subprocess.PIPE) as truncation,
           ExitStack() as stack, ThreadPoolExecutor() as executor,
-          run_abortable_mount(cluster, root, "--path=/data") as process):
-        wait_until(lambda: has_pinned_probe_directory(process))
+          run_abortable_mount(mount_client, root, "--path=/data") as process):
+        wait_until(lambda: create_mount_client or has_pinned_probe_directory(process))
         descriptor = stack.enter_context(open_descriptor(root / "file", os.O_WRONLY))
         with ExitStack() as pauses:
             for server in servers:

@@ -30,7 +30,7 @@ def test_unmount_succeeds_directly_after_a_close(shared_cluster, directory, tmp_
 
 
 def test_unmount_succeeds_directly_after_a_truncation(shared_cluster, directory, tmp_path):
-    for index in range(20):
+    for index in range(40):
         shared_cluster.write_file(f"{directory}/file{index}", b"a")
         path = tmp_path / f"mount{index}/file{index}"
         assert try_unmount_after_close(shared_cluster, directory, path, os.O_WRONLY | os.O_TRUNC)

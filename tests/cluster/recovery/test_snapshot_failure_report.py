@@ -55,11 +55,16 @@ def test_status_names_a_leader_without_space_for_a_snapshot(small_master_cluster
     def count_failures():
         return Path(leader.log_file).read_text().count("snapshot failed")
 
-    def is_leader_named():
-        nonlocal leader
+    def fail_snapshots_of_the_leader():
+        """Returns False if the leader has changed, which a full disk can cause."""
+        nonlocal leader, status_text
         leader = cluster.get_leader()
-        return has_snapshot_failed_repeatedly() and (
-            f"{leader.name} cannot store a snapshot".encode()
-            in cluster.try_command("status").stdout)
+        if not has_snapshot_failed_repeatedly():
+            return False
+        status_text = cluster.try_command("status").stdout.decode()
+        return cluster.get_leader().name == leader.name
 
-    wait_until(is_leader_named, 120)
+    status_text = ""
+    wait_until(fail_snapshots_of_the_leader, 120)
+
+    assert f"{leader.name} cannot store a snapshot" in status_text

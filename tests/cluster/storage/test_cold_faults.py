@@ -75,7 +75,9 @@ def test_reports_tell_a_degraded_stripe_from_a_lost_one(cluster, contents):
     assert status["safety"]["tolerated_rack_failures"] == 2
     cluster.run_command("background", "--set=repair=0%")
     destroy_servers(cluster, lambda node: node.name in names[:2])
-    text = wait_until(lambda: b"4 more members" in (text := cluster.run_command("status")) and text)
+    text = wait_until(
+        lambda: b"NOT CHECKED" not in (text := cluster.try_command("status").stdout) and text)
+    assert b"4 more members" in text
     assert text.startswith(b"Data is safe but degraded")
     assert "under-replicated" in cluster.get_error("wait-healthy", "--for=0s", "--timeout=1s")
     assert b"recoverable from parity" in cluster.run_command("fsck", "/cold/a")
