@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| With equal quotas, no run succeeded after a large file grew and moved, or replaced a directory | The old and the new entry were charged together | The old path is deleted first if the quota refuses the new one. Content that displaces any entry is staged as trash | `test_quota_that_fits_both_instants_suffices` |
+| With equal quotas, no run succeeded after a large file grew and moved, or replaced a directory | The old and the new entry were charged together | The old file is appended to and renamed if the quota refuses the new one. Content that displaces any entry is staged as trash | `test_quota_that_fits_both_instants_suffices` |
 | After the rotation of a `--no-purge` key, no run copied anything | The new key may not discard or take over the staging files of the old one | They are left to expire, and a taken name gets a suffix | `test_run_continues_after_the_rotation_of_a_no_purge_key` |
 | A run that lasted longer than `staging.lifetime` sent its files three times | Finished staging files expired before the publication | `StagingKeeper` touches them | Only the tester's script, because a test would depend on timing |
 | A later run copied small files over 20 times slower than the first | Each was written with its own frame, and published by a concatenation, of which the masters admit few at a time | `SmallFileWriter` batches them, and `PublishStagingFile` publishes them | Only the tester's script, for the same reason |

@@ -93,7 +93,7 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
                                                  const FileLocation& location,
                                                  const std::optional<FileInfo>& original,
                                                  const PreparedContent& content,
-                                                 const std::function<absl::Status()>& make_room,
+                                                 const QuotaFallback& quota_fallback,
                                                  const TransferOptions& options) {
   PublishOptions target = {
       .path = MakeRelativePath(location.directory_id, location.name),
@@ -125,9 +125,8 @@ absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std
     std::vector<uint64_t> discarded_ids;
     if (content.staged.file_id != 0) discarded_ids.push_back(content.staged.file_id);
     absl::StatusOr<FileInfo> copy = client.Concatenate(sources, target, discarded_ids).Get();
-    if (GetReason(copy.status()) == ErrorReason::kQuotaExceeded && make_room) {
-      RETURN_IF_ERROR(make_room());
-      copy = client.Concatenate(sources, target, discarded_ids).Get();
+    if (GetReason(copy.status()) == ErrorReason::kQuotaExceeded && quota_fallback) {
+      copy = quota_fallback();
     }
     if (!discarded_ids.empty()) DiscardIfFull(copy.status(), content.staged.file_id);
     return copy;

@@ -61,13 +61,15 @@ class FileCopier {
   absl::StatusOr<ContentPart> FindStagedContent(const FileInfo& file, uint64_t offset,
                                                 uint64_t hole_bytes);
 
+  using QuotaFallback = std::function<absl::StatusOr<FileInfo>()>;
+
   // Publishes a copy of `file` at `path`, which must still have `original`, or nothing. Calls
-  // `make_room`, unless it is empty, before a second attempt to meet the quota.
+  // `quota_fallback`, unless it is empty, if the quota refuses a copy that shares its base's data.
   absl::StatusOr<FileInfo> PublishCopy(const FileInfo& file, const std::string& path,
                                        const FileLocation& location,
                                        const std::optional<FileInfo>& original,
                                        const PreparedContent& content,
-                                       const std::function<absl::Status()>& make_room,
+                                       const QuotaFallback& quota_fallback,
                                        const TransferOptions& options);
   // Appends `staged`, if it has a length, to `original`, which is at `location`. The caller then
   // renames it if `final_location` differs.

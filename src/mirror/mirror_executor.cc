@@ -6,6 +6,7 @@
 #include <semaphore>
 #include <vector>
 
+#include "client/posix_attributes.h"
 #include "client/transfer/local_file.h"
 #include "client/tree/tree_path.h"
 #include "client/write/small_file_writer.h"
@@ -126,7 +127,7 @@ absl::Status MirrorExecutor::UpdateDirectory(const std::string& path) {
 absl::Status MirrorExecutor::DeleteEntry(const std::string& path) {
   {
     const MutexLock lock(mutex_);
-    if (early_deleted_paths_.contains(path)) return absl::OkStatus();
+    if (moved_base_paths_.contains(path)) return absl::OkStatus();
   }
   const FileInfo original = *destination_tree_.FindFile(path);
   RETURN_IF_ERROR(CheckVersion(path, original));
@@ -222,7 +223,10 @@ bool MirrorExecutor::DisplacesEntry(std::string path) const {
 }
 
 bool MirrorExecutor::ChangesBase(const PlannedFile& planned, const PreparedContent& content) const {
-  if (!planned.changes_base) return false;
+  return planned.changes_base && IsWholeBase(planned, content);
+}
+
+bool MirrorExecutor::IsWholeBase(const PlannedFile& planned, const PreparedContent& content) const {
   const FileInfo base = *destination_tree_.FindFile(planned.base_path);
   return content.base.file_id == base.file_id && content.base.length == base.size;
 }
@@ -242,19 +246,26 @@ absl::Status MirrorExecutor::CopyFile(const MirrorPlan& plan, const PlannedFile&
     ASSIGN_OR_RETURN(copy, ChangeBase(planned, file, content.staged));
   } else {
     const bool is_streamed = content.base.length + content.staged.length < file.size;
-    // A file that has moved and grown must not need the quota for both paths.
-    std::function<absl::Status()> make_room;
-    if (std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder())) {
-      make_room = [&]() -> absl::Status {
-        RETURN_IF_ERROR(DeleteEntry(planned.base_path));
-        const MutexLock lock(mutex_);
-        early_deleted_paths_.insert(planned.base_path);
-        return absl::OkStatus();
+    // A file that has moved and grown must not need the quota for both paths. The trash has a limit
+    // too, so an early deletion of the base could leave the file at neither path.
+    FileCopier::QuotaFallback move_base;
+    if (std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder()) &&
+        IsWholeBase(planned, content) &&
+        !FindSymlinkTarget(*destination_tree_.FindFile(planned.base_path))) {
+      move_base = [&]() -> absl::StatusOr<FileInfo> {
+        {
+          const MutexLock lock(mutex_);
+          if (!moved_base_paths_.insert(planned.base_path).second) {
+            return WithReason(absl::AbortedError("another file has taken " + planned.base_path),
+                              ErrorReason::kFileChanged);
+          }
+        }
+        return ChangeBase(planned, file, content.staged);
       };
     }
     ASSIGN_OR_RETURN(copy,
                      copier_.PublishCopy(file, planned.path, GetLocation(planned.path),
-                                         FindOriginalFile(planned.path), content, make_room,
+                                         FindOriginalFile(planned.path), content, move_base,
                                          is_streamed ? MakeTransferOptions() : TransferOptions()));
   }
   if (copy.retain_until_unix_ms >= file.retain_until_unix_ms) return absl::OkStatus();

@@ -66,6 +66,8 @@ class MirrorExecutor {
   bool DisplacesEntry(std::string path) const;
   // False if the file gets its content by a publication.
   bool ChangesBase(const PlannedFile& planned, const PreparedContent& content) const;
+  // True if `content` begins with all of the file at `planned.base_path`, which must exist.
+  bool IsWholeBase(const PlannedFile& planned, const PreparedContent& content) const;
   absl::Status CopyFile(const MirrorPlan& plan, const PlannedFile& planned);
   absl::StatusOr<FileInfo> ChangeBase(const PlannedFile& planned, const FileInfo& file,
                                       const ContentPart& staged);
@@ -100,7 +102,7 @@ class MirrorExecutor {
   Mutex mutex_;
   absl::Status interference_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<std::string> failed_paths_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_set<std::string> early_deleted_paths_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> moved_base_paths_ ABSL_GUARDED_BY(mutex_);
   PreparedContents contents_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, uint64_t> created_directory_ids_ ABSL_GUARDED_BY(mutex_);
 };

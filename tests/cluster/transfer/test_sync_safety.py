@@ -188,6 +188,21 @@ def test_quota_that_fits_both_instants_suffices(mirror, tmp_path, changes):
     mirror.check_equal_trees()
 
 
+def test_moved_and_grown_file_is_mirrored_beside_a_full_trash(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.destination.run_command("put", "-", f"/{name}/old", stdin=generate_bytes(5 * MIB))
+    mirror.destination.run_command("rm", f"/{name}/old")
+    mirror.write_source_files({"partial": generate_bytes(3 * MIB)})
+    mirror.run_sync("--delete")
+    mirror.change_source("append", "-", "./partial", stdin=b"end")
+    mirror.change_source("mv", "./partial", "./complete")
+
+    for _ in range(2):
+        mirror.run_sync("--delete")
+        mirror.check_equal_trees()
+
+
 def test_run_continues_after_the_rotation_of_a_no_purge_key(mirror, tmp_path):
     name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
     for key in ("old", "new"):
