@@ -36,6 +36,8 @@ struct EntryVersion {
   bool is_original = false;
   // It was in a renamed directory, even if that rename is not undone.
   bool has_renamed_ancestor = false;
+  // A rename has brought it into the recovered tree, and `path` is the one that it has there.
+  bool is_from_other_tree = false;
   // A recovery to the same time has restored it.
   bool is_recovered = false;
   // A recovery to any time has restored it.

@@ -146,6 +146,11 @@ class TreeRecovery {
                                !HasPathBelow(file_paths_, file.path) &&
                                !(GetPriority(file) == Priority::kNoPurgeKey &&
                                  original_directory_paths.contains(file.path));
+      // Once restored here, the recovery of its own tree would not find it.
+      if (is_selected && file.is_from_other_tree && !file.IsLive() && destination_ == root_) {
+        result_.conflicts.push_back({file.trash_id, file.path});
+        continue;
+      }
       if (file.IsLive() && (!is_selected || file.IsRenamed())) removed_files_.push_back(&file);
       if (!is_selected) {
         unselected_files.push_back(&file);
@@ -304,8 +309,8 @@ class TreeRecovery {
 };
 
 // Returns the top-level directory of `root` if a directory above `root` was deleted or renamed, or
-// one at or below it was renamed out of it, and then replaces `entries` with those of that
-// directory. Otherwise returns `root`. `core` and `entries` must outlive the task.
+// one was renamed into or out of it, and then replaces `entries` with those of that directory.
+// Otherwise returns `root`. `core` and `entries` must outlive the task.
 Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string root,
                                                  int64_t deleted_after_unix_ms,
                                                  std::vector<proto::TrashEntry>& entries) {
@@ -317,7 +322,9 @@ Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string r
   CO_RETURN_IF_ERROR(selection.status());
   const auto moves_entries = [&](const proto::TrashEntry& entry) {
     if (!IsAtOrBelow(entry.path(), root)) {
-      return entry.file().is_directory() && IsAtOrBelow(root, entry.path());
+      const std::string& new_path = entry.renamed_path();
+      return (entry.file().is_directory() && IsAtOrBelow(root, entry.path())) ||
+             (!new_path.empty() && (IsAtOrBelow(new_path, root) || IsAtOrBelow(root, new_path)));
     }
     return !entry.renamed_path().empty() && !IsAtOrBelow(entry.renamed_path(), root);
   };
@@ -335,6 +342,7 @@ void NarrowHistory(TreeHistory& history, const std::string& root, bool keeps_anc
       version.path = std::exchange(version.renamed_path, "");
       version.departure_sequence = version.deletion_sequence;
       version.is_original = false;
+      version.is_from_other_tree = true;
     }
     if (!IsAtOrBelow(version.path, root)) history.omitted_versions.push_back(version.version);
   }

@@ -155,6 +155,22 @@ def test_tree_returns_from_its_removed_or_renamed_parent(recovery, change):
     assert recovery.try_recovery(path=f"{recovery.root}/parent/absent").returncode == 1
 
 
+def test_files_of_another_directory_stay_in_the_trash_for_its_recovery(recovery):
+    originals = {"restic/a": b"first", "photos/b": b"second", "photos/raw/c": b"third"}
+    recovery.write_files(recovery.key, originals)
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "mv", "./photos/raw", "./restic/hidden")
+    recovery.run_change(recovery.key, "rm", "-r", "./restic")
+
+    result = recovery.try_recovery(path=f"{recovery.root}/restic")
+    assert result.returncode == 1
+    assert f"path={recovery.root}/restic/hidden/c\n" in result.stderr.decode()
+    assert recovery.read_files() == {"restic/a": b"first", "photos/b": b"second"}
+    for name in "photos", "restic":
+        recovery.run_recovery(path=f"{recovery.root}/{name}")
+        assert recovery.read_files() == originals
+
+
 def test_later_files_return_with_their_renamed_directory(recovery):
     recovery.write_files(recovery.owner, {"logs/old": b"old", "logs/current": b"first "})
     recovery.record_start_time()
