@@ -22,10 +22,12 @@ current product.
 - [The independent audit](audit.md)
 - [Audit results of 0.1.0](audit-results-0.1.0.md)
 - [Whole-cluster simulation: what it checks, and whether it can fail](simulation.md)
+- [Checking margins in the simulator](simulating-margins.md)
 - [Reproducible fuzzing in CTest](reproducible-fuzzing.md)
 - [The duration of CI and of builds](ci-duration.md)
 - [The reproductions of earlier bugs, and the package, on 0.4.0](regression-scripts.md)
 - [Reviews](reviews.md)
+- [Review of the tests that changed after 0.4.0](changed-tests-0.5.0.md)
 - [Where the manual narrows a promise](promises-and-manual.md)
 
 ## Consensus and masters

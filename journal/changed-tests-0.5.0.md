@@ -1,0 +1,57 @@
+# Review of the tests that changed since 0.4.0
+
+The review compared 918f0438 with a4098826 by reading; it ran no test. Pure additions are omitted. Ids such as N10 name known bugs of 0.4.0. Two tests remain weaker; five others were weaker at first, and were corrected.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `SilentRackTest.ReadsOnFullLinksLeaveASilentRackWithinFiveSeconds` | The limit is 6 s instead of 5 s, and the name omits it. A strict expected failure holds 100 schedules to 5 s | **WEAKER.** The old test depended on its schedule (N83), but asserted a real promise, and the latency (N57) is not fixed. A pause of 5 to 6 s fails nothing |
+| `OverloadFactorTest.ExcessIsRefusedIfOneLinkLimitsManyDisks/0` | The p99 limit at the factor 1.25 is 2.7 s instead of 2 s. A strict expected failure holds 24 seeds to 2 s | **WEAKER**, for the same reason (N56, N83). A p99 of 2 to 2.7 s fails nothing. The factors 2 and 5 keep 2 s |
+| `test_entries_that_the_destination_has_lost_are_restored` | The moved directory is a separate step, which is a conflict and needs `--overwrite` | As strict, after a correction: the silent repair of the move was mirror-6, and the lost entries are still restored without the option |
+| `test_reports_tell_a_degraded_stripe_from_a_lost_one` | Expects 2 tolerated racks instead of 1, and "4 more members" in the details instead of the first line. Waits while `status` says NOT CHECKED | As strict, after a correction: the old count and line were dashboard-3 and dashboard-1, and the first checked report must be right |
+| Expected failure `test_fsync_does_not_wait_for_a_rename_after_an_eviction`; `test_fsync_beside_a_rename_completes_after_an_eviction` | Now the regular `test_fsync_does_not_wait_for_a_rename[evicted]`, and the expected failure `test_unprivileged_fsync_does_not_wait_for_a_rename` | Stricter for a privileged mount, where N42 is fixed. As strict without `CAP_SYS_ADMIN`, after a correction: the stall is shown, and an `fsync` that does not complete fails the test |
+| `test_status_names_a_leader_without_space_for_a_snapshot` | An expected failure (N28) became a regular test. It requires the leader's name, and reads `status` directly after the failure instead of 2 s later | Stricter, after a correction: the first report decides, and only a change of the leader repeats the attempt |
+| `test_unmount_succeeds_directly_after_a_truncation` | An expected failure (N77) became a regular test | Stricter, after a correction: the same 40 rounds. The rest of N77 has a new expected failure |
+| Expected failure `test_reads_on_full_links_leave_a_silent_rack_within_five_seconds` | Strict, over 100 schedules that include the old one | Stricter |
+| Expected failure `test_repair_of_four_chunks_for_each_server_meets_the_bound` | Became `ShortRepairTest.MeetsTheBoundWithThreeToFiveLostChunksForEachServer` | Stricter: the same model, 50 seeds and bound, and also the cap. The rest of N47, small chunks, has a new expected failure that is not strict |
+| Expected failure `test_older_backup_with_a_later_time_needs_the_option` | Became `BackupClockTest.OlderBackupWithALaterTimeNeedsTheOption` | Stricter: the same scenario, with the message and a backup of the frozen state. The silent acceptance of N1 is fixed; a needless demand for the option has a new expected failure |
+| Expected failure `test_compacted_chunk_is_charged_to_its_team` | Became `CompactionTest.ChargesEachTeamForTheChunkOfItsFiles` | Stricter: two teams, the owner and exact counts. That part of N39 is fixed from level 5 on |
+| `test_suspended_put_of_0_1_0_does_not_change_what_its_repetition_published` | Replaces the reproduction script of K2, and reads the result with the current client | As strict: the same release, sizes, order and comparison. It also waits for an open chunk instead of 1 s, and requires the suspended `put` to fail. No run against 0.4.0 is recorded |
+| `ParitySpaceTest.PurgeFreesNearlyFullClusterAfterDeletionDelay` | Split into `PurgeFreesFullClusterAfterDeletionDelay` and `PurgeFreesNearlyFullClusterWithoutGapInProtection`. `FillDisks` first waits 10 s | As strict: the old test asserted N10. A full cluster keeps the old limit; a nearly full one must keep its parity, and has only the general timeout |
+| `test_purge_frees_the_members_of_stripes_on_a_nearly_full_cluster` | Now `test_only_a_full_cluster_removes_a_stripe_to_free_its_members`: the stripe stays with 8 MiB free, and goes with 3 MiB instead of 6 MiB | As strict: the removal while writes were accepted was N10. The limit of 10 s is unchanged |
+| `ColdPlannerTest.RegroupsTheEmptiestStripeIntoTheOthers` | Now `...OnceItHasCopies`; the optional stripe moved to `OnlyAVacancyStartsARegrouping` | As strict: the old result was the removal before a replacement (leads-3). It also checks the plans, but no case mixes required and optional stripes |
+| `ColdPlannerTest.LoneSparseStripeIsNarrowedUnlessCopiesAreCheaper` | Now `...HoweverFewMembersItHas` and `StripeThatExceedsTheCodeIsDissolved` | Stricter: the old test asserted that three members leave the cold class (stripes-6) |
+| `ColdPlannerTest.NarrowsEveryStripeWithoutSpaceForCopies` | A byte limit replaces a flag | As strict: the same assertions, one byte below the need |
+| `StripePlannerTest.MergesManyNarrowStripesOfOneServerSet` | Now `MergesManyNarrowStripesOnlyIfTheyKeepTheirSpread` | Stricter: the old merge was stripes-3. Twenty stripes must still merge if they keep their spread |
+| `StripeSpreadTest.ShapeFollowsTheSizeOfTheCluster` | Also matches the new third field | Stricter |
+| `test_commands_change_cold_files` | Expects "parity chunks were read" | Stricter: the old text was N21 |
+| `test_audit_reports_an_open_replica_without_its_last_record` | Expects "cannot tell damage from an interrupted append" instead of "1 damaged replica" | As strict: the command must still fail and count the replica. The diagnosis is less definite, because the disk alone cannot tell this damage from N26 |
+| `test_dashboard_shows_400_racks_and_keeps_markup_as_text`; the cases of `test_alert_rules.py` | One more faulty rack; new gauges and faults | Stricter |
+| `test_renames_move_no_data_and_appends_only_their_bytes` | With `--delete`, the trash also has `moved-log` and `old` | As strict: still an exact list and 8 copied bytes. A rename before the update was N23 |
+| `test_file_that_someone_else_writes_during_the_run_stays` | Waits for a staging file instead of a new directory | As strict: the write still comes between the plan and the change, and the assertions are the same |
+| `test_first_run_copies_all_properties`, `test_killed_run_shows_no_partial_file_and_is_resumed` | List only the uploads below their own destination | As strict: the others belong to other tests of the shared cluster |
+| `restore_backup` of `test_sync_recovery.py` and `test_recovery_limits.py` | Accepts options for `accept-restore` | As strict: the same steps by default |
+| `test_tree_upload_fails_if_a_restore_undoes_its_files` | Holds the upload at the file's first `pread64` instead of its `openat` | As strict: one file is still stored before the restore and one after it |
+| `test_logged_lifetime_protects_the_trash_across_a_restart` | `reset` has `--force`, after asserting the refusals without it | Stricter: the silent purge was an unsafe default |
+| `test_key_with_a_path_reaches_nothing_else` | Also calls `CreateBucket` | Stricter |
+| `ManifestTest.AcceptsTheFormatsOfOtherPrograms`, `ParsesEveryPathThatItFormats` | The parser keeps `.\`; more formats | As strict: dropping it was user-13. `OffersTheLiteralPathBeforeItsOtherMeanings` and the unchanged test of a Windows manifest cover that path |
+| `ExclusionFilterTest.*` | Pass the roots; more refused patterns | Stricter |
+| `KernelSizesTest.*`, `ColdStripeTest.*` | The fixtures follow new parameters | As strict |
+| `FeatureLevelFieldsTest.EveryNewFieldOfACommandIsListed` | Also freezes the fields of level 4 | Stricter |
+| `test_mapping_is_served_exactly_if_splice_bypasses_the_page_cache` | Deleted; `test_program_maps_its_input` requires the opposite | As strict: it asserted the refusal of mappings (mount-3, N41). The rest of N14 is reachable by default again, and has an expected failure |
+| `test_sendfile_returns_no_zeros_during_an_expiry` | Now `..._during_a_lapse` | Stricter: the page must be cached and the read pending, and a stopped mount is a second case |
+| `test_unreachable_mount_sends_no_old_page`, `test_script_runs_without_a_mapping` | Moved to `test_mount_sendfile.py`; the page fault must succeed | Stricter, and as strict |
+| All mount tests with `--allow-mmap` or `mount_options` | The option is removed | As strict: it is the default, and the assertions are the same |
+| `test_raise_names_the_clients_that_level_4_refuses` | Now `test_migrated_cluster_refuses_clients_without_a_level` | As strict: the search for clients needed a served level 3. The refusal of three releases stays, with a write added; an old gateway is no longer tried |
+| `test_restore_fails_a_writer_of_an_earlier_release` | Deleted | As strict: only level 3 served those writers |
+| `test_client_changes_nothing_on_masters_of_0_3_0_below_level_3` | Now also at level 3, without the final raise and `mkdir` | As strict: the client needs masters of 0.4.0 |
+| The other tests of `test_migration.py`, `test_stored_cluster.py` and `test_legacy_backup.py` | Expect level 4 instead of 3; most add 0.3.0 or 0.4.0 | Stricter |
+| `test_existing_data_is_encoded_and_survives_the_loss_of_its_holders` | No refusal at level 3, and no manual raise | As strict: the migration raises the level |
+| `test_upgrade.py` | The previous release is 0.4.0 | As strict: a rolling upgrade from 0.3.0 needs a served level 3 |
+| `DirectoryVersionTest`, `ConditionalMutationTest`, `RestoreTest.FeatureLevelIsRaisedOnlyAfterTheAcceptance`, the simulator's initial level | Levels 4 and 5 instead of 3 and 4 | As strict: both served levels |
+| `RestoreDataTest` (the migrations), `RestoreOrderTest.FormattedServerDoesNotConfirmAMasterThatAppliesLevel3Late` | Migrate to level 4; the latter is now `...AppliesTheMigrationLate` | As strict |
+| The simulator's `InvariantChecker::CheckMasters` | Compares states every 5 s during the new lasting faults | As strict: all earlier phases keep their interval |
+| Audit check `mirror`, and its samples in `test_audit_checks.py` | A file must be a version of its own path | Stricter: undoes N84 |
+| Audit: `record_disk_audit`, `_run_holder_destruction` | The first waits up to 60 s for the count of tolerated failures; the second treats an unchecked count as 0 | As strict: the count can now be `null`. The second then omits its fault, as it did below 3, but follows a successful `wait-healthy` |
+| `test_manual_names_exactly_the_expected_failures` | Reads the README's known issues | As strict: the list moved |
+| `test_real_steps_can_be_scheduled` | Two exclusive steps, both last | As strict |
+| The scripts of `test_known_bugs.py` | The timeout is 600 s instead of 420 s, for new scripts | As strict: it bounds the harness, and each script judges its own promise |
