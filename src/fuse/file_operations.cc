@@ -333,8 +333,8 @@ void FileSystem::ReplyWithExactSize(fuse_req_t request, PageRead read, std::vect
   // The locked page blocks a probe as the lock of the inode does.
   tasks_.StartTask([=, this, parts = std::move(parts),
                     locked_request = sizes_.BeginLockedRequest(inode)]() mutable {
-    const absl::Status status = sizes_.Synchronize(file_id, /*skipped_node_id=*/0,
-                                                   TimePoint::clock::now() + kWriteSizeTimeout);
+    const absl::Status status =
+        sizes_.WaitForUnextendedSize(file_id, inode, TimePoint::clock::now() + kWriteSizeTimeout);
     // A truncation in progress ends that wait before the kernel has taken the size.
     if (status.ok() && tasks_.Sleep(kProbePollInterval)) {
       ReplyToPageRead(request, read, std::move(parts));

@@ -102,7 +102,7 @@ absl::Status FileSystem::LookUpForProbe(fuse_req_t request, fuse_ino_t parent, c
     if (entry.ino != 0) entry.attr = sizes_.RepeatAttributes(entry.ino);
     entry.attr.st_mode |= S_IFDIR;
   } else if (absl::SimpleAtoi(name, &entry.ino) && nodes_.AddLookup(entry.ino)) {
-    entry.attr = sizes_.RepeatAttributes(entry.ino);
+    entry.attr = sizes_.RepeatLookupAttributes(entry.ino);
     // After a change of its type, the kernel fails every use of the old inode without a request.
     if (nodes_.GetState(entry.ino) == NodeTable::State::kRevoked) entry.attr.st_mode = S_IFREG;
   } else {

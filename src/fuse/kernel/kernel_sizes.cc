@@ -14,6 +14,8 @@ namespace {
 // finds that size and does not wait.
 constexpr Duration kLocklessProbeInterval = 5ms;
 constexpr size_t kMaxLocklessProbeCount = 8;
+// All those probes can already wait for the read of a page when it suspends the extension.
+constexpr size_t kMaxSuspensionProbeCount = 2 * kMaxLocklessProbeCount;
 // An older request is taken to wait for the masters, and to keep a probe from the lock.
 constexpr Duration kMinBlockedRequestAge = 150ms;
 // With two periodic checks, this stays below the 600 ms by which the leader outlasts a delegation.
@@ -57,6 +59,12 @@ uint64_t KernelSizes::File::GetSize() const {
 
 uint64_t KernelSizes::File::GetSizeLimit(const Node& node) const {
   return is_extended ? GetSize() : std::min(GetSize(), node.page_end);
+}
+
+bool KernelSizes::File::MayHaveExtendedSize(const Node& node) const {
+  return is_extended ||
+         (node.min_extended_size != kUnbounded &&
+          std::max(node.verified_sequence, node.unextended_sequence) <= extension_sequence);
 }
 
 bool KernelSizes::File::NeedsExtension() const {
@@ -179,6 +187,26 @@ struct stat KernelSizes::RepeatAttributes(uint64_t node_id) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   OfferCurrentSize(node);
+  return node.attributes;
+}
+
+// A lookup whose attributes the kernel applies can wait for the read of the last page, which waits
+// for another probe. A discarded one never waits, and its probe still reads the kernel's size.
+struct stat KernelSizes::RepeatLookupAttributes(uint64_t node_id) {
+  const MutexLock lock(mutex_);
+  Node& node = nodes_[node_id];
+  const bool is_extended = OfferCurrentSize(node);
+  const auto entry = files_.find(node.attributes.st_ino);
+  if (is_extended || entry == files_.end()) return node.attributes;
+  const File& file = entry->second;
+  // The lookup of a name that is not cached blocks all other probes.
+  const bool is_first_lookup = node.lookup_sequence < file.extension_sequence;
+  node.lookup_sequence = file.extension_sequence;
+  const bool verifies_size =
+      file.suspension_count > 0 &&
+      (!node.is_lookup_discarded || node.lockless_probe_count == kMaxSuspensionProbeCount);
+  node.is_lookup_discarded = is_first_lookup || verifies_size;
+  if (node.is_lookup_discarded) InvalidateAttributes(device_, node_id);
   return node.attributes;
 }
 
@@ -366,8 +394,7 @@ PageEndResult KernelSizes::RecordPageEnd(uint64_t file_id, uint64_t node_id, uin
   if (file->state.version > version && std::min(file->state.size, node.max_size) > end_offset) {
     return PageEndResult::kOutdated;
   }
-  if (file->is_extended || (may_be_extended && node.min_extended_size != kUnbounded &&
-                            node.verified_sequence <= file->extension_sequence)) {
+  if (file->is_extended || (may_be_extended && file->MayHaveExtendedSize(node))) {
     return PageEndResult::kExtended;
   }
   // When the kernel takes a size, it clears the rest of the last page before it drops the pages.
@@ -386,6 +413,29 @@ std::shared_ptr<void> KernelSizes::SuspendExtension(uint64_t file_id) {
             const MutexLock end_lock(mutex_);
             --files_.at(file_id).suspension_count;
           }};
+}
+
+// Synchronize() could deadlock: some kernels raise a size only after the pending reads of pages.
+absl::Status KernelSizes::WaitForUnextendedSize(uint64_t file_id, uint64_t node_id,
+                                                TimePoint deadline) {
+  MutexLock lock(mutex_);
+  const uint64_t start_sequence = ++sequence_;
+  for (; !is_cancelled_; change_.wait_for(lock, kLocklessProbeInterval)) {
+    const File* const file = FindFile(file_id);
+    const Node& node = nodes_[node_id];
+    if (file == nullptr || !file->MayHaveExtendedSize(node)) return absl::OkStatus();
+    if (node.failure_sequence > start_sequence) return last_failure_;
+    // The probe that drops all pages would wait for the caller's read.
+    if (file->GetSizeLimit(node) < file->GetSize()) DropLastPages(file_id, *file);
+    StartProbe(file_id, node_id, ProbeCall::kLockInode);
+    // The reply to a truncation will have the current size.
+    if (node.truncation_count > 0) return absl::OkStatus();
+    StartProbe(file_id, node_id, ProbeCall::kLookUp);
+    if (TimePoint::clock::now() >= deadline) {
+      return absl::DeadlineExceededError("the kernel still has an extended size");
+    }
+  }
+  return absl::CancelledError("the mount is ending");
 }
 
 bool KernelSizes::IsLimitedByPage(uint64_t node_id, const FileInfo& file) {
@@ -691,7 +741,9 @@ void KernelSizes::StartProbe(uint64_t file_id, uint64_t node_id, ProbeCall call)
     if (files_.at(file_id).appender_count > 0) call = ProbeCall::kHoldInode;
   } else {
     const TimePoint now = TimePoint::clock::now();
-    if (node.lockless_probe_count == kMaxLocklessProbeCount ||
+    const size_t max_count =
+        files_.at(file_id).suspension_count > 0 ? kMaxSuspensionProbeCount : kMaxLocklessProbeCount;
+    if (node.lockless_probe_count >= max_count ||
         (node.lockless_probe_count > 0 &&
          (now < node.lockless_probe_time + kLocklessProbeInterval || probe_.HasBacklog()))) {
       return;
@@ -749,6 +801,9 @@ void KernelSizes::CompleteProbe(uint64_t file_id, uint64_t node_id, bool locks_i
   if (!files_.contains(file_id)) return;
   File* const file = &files_.at(file_id);
   file->has_failed_probe = false;
+  if (!file->is_extended && *size < node.min_extended_size) {
+    node.unextended_sequence = std::max(node.unextended_sequence, start_sequence);
+  }
   // Unlike the narrowing below, this needs no pause between the writes of this mount.
   if (locks_inode && !file->is_extended && start_sequence > file->extension_sequence &&
       *size < node.min_extended_size && node.min_extended_size != kUnbounded) {

@@ -67,7 +67,8 @@ enum class PageEndResult {
 // grows. So replies keep the size at that end until the pages have been dropped, an extension waits
 // for the removal of that page, and a read of that page suspends the extension.
 //
-// Thread ownership: thread-safe; only Synchronize() and CompleteSeek() block.
+// Thread ownership: thread-safe; only Synchronize(), CompleteSeek() and WaitForUnextendedSize()
+// block.
 // Lifetime: must outlive the probes.
 class KernelSizes {
  public:
@@ -104,6 +105,9 @@ class KernelSizes {
   struct stat OfferExactAttributes(uint64_t node_id, const FileInfo& file);
   // Returns the attributes of the last reply with the current size, for the reply to a probe.
   struct stat RepeatAttributes(uint64_t node_id);
+  // The same for the lookup of the node's name in the probe directory. The kernel is made to
+  // discard the first result after an extension, and every second one during a suspension.
+  struct stat RepeatLookupAttributes(uint64_t node_id);
   // Returns the size in the last reply, which can be outdated or extended.
   uint64_t GetOfferedSize(uint64_t node_id);
 
@@ -153,6 +157,8 @@ class KernelSizes {
                               uint64_t version, bool may_be_extended);
   // The size is not extended until the result is destroyed. The file must stay open until then.
   std::shared_ptr<void> SuspendExtension(uint64_t file_id);
+  // During a suspension, waits until the kernel's size is not extended or a truncation is pending.
+  absl::Status WaitForUnextendedSize(uint64_t file_id, uint64_t node_id, TimePoint deadline);
   // Observes `file`, and returns true if a cached page keeps the kernel's size below that of it.
   bool IsLimitedByPage(uint64_t node_id, const FileInfo& file);
 
@@ -222,6 +228,8 @@ class KernelSizes {
     // the last one that failed.
     uint64_t verified_sequence = 0;
     uint64_t failure_sequence = 0;
+    // The same for the last probe that found a size without an extension, current or not.
+    uint64_t unextended_sequence = 0;
     uint64_t verified_size = 0;
     // The kernel's size has not been lower since a probe has read it. Earlier writes can still have
     // taken a lower one.
@@ -237,6 +245,10 @@ class KernelSizes {
     // of that page.
     uint64_t page_end_sequence = 0;
     uint64_t invalidation_sequence = 0;
+    // The file's `extension_sequence` at the last lookup of a probe, and whether the kernel was
+    // made to discard its attributes.
+    uint64_t lookup_sequence = 0;
+    bool is_lookup_discarded = false;
   };
 
   struct File {
@@ -245,6 +257,7 @@ class KernelSizes {
     uint64_t GetSize() const;
     // Returns the size that `node` may get now.
     uint64_t GetSizeLimit(const Node& node) const;
+    bool MayHaveExtendedSize(const Node& node) const;
     bool NeedsExtension() const;
     // Takes `observed` and returns true if it is newer than `state` or is the first state after a
     // rollback.

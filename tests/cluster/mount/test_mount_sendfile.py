@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -100,6 +100,28 @@ def test_last_page_is_not_read_under_an_extended_size(memory_cluster, tmp_path):
         memory_cluster.run_command("truncate", "/file", f"--size={FILE_BYTES + 1}")
         wait_until(lambda: has_extended_size(descriptor))
         assert send_or_read_range(descriptor, FILE_BYTES, 8) == bytes(1)
+
+
+def test_last_pages_are_read_after_a_stop(shared_cluster, directory, tmp_path):
+    """The first probe of each file lowers the extended size while its only page is locked."""
+    with (ExitStack() as program_stack,
+          run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          ExitStack() as descriptor_stack):
+        programs, descriptors = [], []
+        for index in range(8):
+            shared_cluster.write_file(f"{directory}/file{index}", b"content")
+            path = tmp_path / f"mount/file{index}"
+            descriptors.append(descriptor_stack.enter_context(open_descriptor(path, os.O_RDONLY)))
+            programs.append(program_stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", MAPPING_PROGRAM, path],
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE)))
+            programs[-1].stdout.readline()
+        with pause_process(process):
+            wait_until(lambda: all(map(has_extended_size, descriptors)))
+            for program in programs:
+                program.stdin.close()
+            wait_until(lambda: all(map(is_waiting_for_page, programs)))
+        assert [program.wait() for program in programs] == [0] * len(programs)
 
 
 @pytest.mark.root
