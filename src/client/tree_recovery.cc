@@ -320,6 +320,14 @@ Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string r
   // The key is limited to a path.
   if (absl::IsPermissionDenied(selection.status())) co_return root;
   CO_RETURN_IF_ERROR(selection.status());
+  if (deleted_after_unix_ms <= kEarliestRecoveryTimeUnixMs) {
+    // The first entry then determines the recovery time, so it must concern `root`.
+    const auto first = std::ranges::find_if(selection->entries, [&](const auto& entry) {
+      return IsAtOrBelow(entry.path(), root) ||
+             (entry.file().is_directory() && IsAtOrBelow(root, entry.path()));
+    });
+    selection->entries.erase(selection->entries.begin(), first);
+  }
   const auto moves_entries = [&](const proto::TrashEntry& entry) {
     if (!IsAtOrBelow(entry.path(), root)) {
       const std::string& new_path = entry.renamed_path();

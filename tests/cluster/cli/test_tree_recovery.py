@@ -171,6 +171,19 @@ def test_files_of_another_directory_stay_in_the_trash_for_its_recovery(recovery)
         assert recovery.read_files() == originals
 
 
+def test_recovery_without_a_time_ignores_earlier_trash_of_other_directories(recovery):
+    recovery.record_start_time()  # Leaves a trash entry outside the tree.
+    originals = {"data/file": b"first", "index/file": b"second"}
+    recovery.write_files(recovery.key, originals)
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "mv", "./data", "./renamed")
+    recovery.run_change(recovery.key, "mv", "./index", f"/{recovery.team_name}/hidden")
+
+    recovery.run_change(recovery.owner, "undelete", "-r", "--oldest", recovery.root)
+
+    assert recovery.read_files() == originals
+
+
 def test_later_files_return_with_their_renamed_directory(recovery):
     recovery.write_files(recovery.owner, {"logs/old": b"old", "logs/current": b"first "})
     recovery.record_start_time()
