@@ -14,6 +14,7 @@ current product.
 - [The main job on 100 machines](hundred-machines.md)
 - [Hardware that nobody tuned for](untuned-hardware.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
+- [What the first fixes after 0.4.0 cost](cost-of-the-first-fixes.md)
 - [Baseline](baseline.md)
 - [Performance runs of 0.1.0](performance-0.1.0.md)
 - [What limits each missed speed target](speed-limits.md)

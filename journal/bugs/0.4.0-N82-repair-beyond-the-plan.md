@@ -22,7 +22,8 @@ bytes need, and of which the last is nearly idle. The bound's 25% cover both onl
 | 5x3; 35 | 0.97, 1.05; 0 of 100 | 0.98, 1.08; 0 |
 | 5x3; 81 | 1.07, 1.15; 0 | 1.05, 1.09; 0 |
 
-That also ends the expected failure for four lost chunks on each server (N47).
+[Real processes](../cost-of-the-first-fixes.md) with 103 to 131 lost chunks met the bound in 9 of 9 runs, and 0.4.0 missed it once, which is only weak evidence.
+The fix also ends the expected failure for four lost chunks on each server (N47).
 
 **Cost.** A chunk that is lost during a plan, unless it is a last replica, waits for up to twelve copy times instead of six.
 
