@@ -157,4 +157,4 @@ I suspected the moves that now start for chunks with a dead replica, because the
 | Before those moves | 16 | 6.96 to 7.65 | 7.89 to 8.19 | 0 |
 | 248441c0 | 17 | 6.84 to 7.40 | 7.70 to 8.19 | 0 |
 
-That did not exclude a rare move, but the cause was [the length of the repair](bugs/0.4.0-N82-repair-beyond-the-plan.md).
+That did not exclude a rare move, but one cause was [the length of the repair](bugs/0.4.0-N82-repair-beyond-the-plan.md).

@@ -1,4 +1,4 @@
-# A repair of more than six copy times missed its bound
+# A repair of more than six copy times missed its bound (partly open)
 
 **Found by** CI, in which `test_repair_on_saturated_links_keeps_cap_and_bound[waiting-fifo]` once took 8.97 s against a bound of 8.61 s. 33 diagnostic runs had passed.
 
@@ -26,6 +26,9 @@ bytes need, and of which the last is nearly idle. The bound's 25% cover both onl
 The fix also ends the expected failure for four lost chunks on each server (N47).
 
 **Cost.** A chunk that is lost during a plan, unless it is a last replica, waits for up to twelve copy times instead of six.
+
+**The test failed again.** In the first complete run of CI with this fix (555895b7), it took 8.58 s against 8.54 s, with 110 lost chunks. That run kept no logs. So the limit of the plan was one cause, but not the only one,
+or something else prevents a plan when that many chunks are lost. All three known failures lost 110 to 113 chunks, and the passing runs with this workload at most 104. The bug is open.
 
 **Remains.** A repair of small chunks just beyond the plan can still miss by a little: `test_repair_of_small_chunks_meets_the_bound`. One of the 72 runs lost only 60 chunks, and met its bound by only 0.17 s.
 
