@@ -1,4 +1,4 @@
-# A repair of more than six copy times missed its bound (partly open)
+# A repair of more than six copy times missed its bound
 
 **Found by** CI, in which `test_repair_on_saturated_links_keeps_cap_and_bound[waiting-fifo]` once took 8.97 s against a bound of 8.61 s. 33 diagnostic runs had passed.
 
@@ -27,9 +27,12 @@ The fix also ends the expected failure for four lost chunks on each server (N47)
 
 **Cost.** A chunk that is lost during a plan, unless it is a last replica, waits for up to twelve copy times instead of six.
 
-**The test failed again.** In the first complete run of CI with this fix (555895b7), it took 8.58 s against 8.54 s, with 110 lost chunks. That run kept no logs. So the limit of the plan was one cause, but not the only one,
-or something else prevents a plan when that many chunks are lost. All three known failures lost 110 to 113 chunks, and the passing runs with this workload at most 104. The bug is open.
+**A second cause, in the fixture.** In the first complete run of CI with this fix (555895b7), the test took 8.58 s against 8.54 s, with 110 lost chunks. Its counters show that two racks sent only 4 and 6 chunks, so the others sent up to 12 instead of 10.
+All three known failures lost 110 to 113 chunks, where 96 are usual, as if about two racks had received no data. The testbed began its load once all servers were *live*, but a server gets chunks only once its disk is reconciled.
+In 12 of 210 starts, six at a time, some disks were still reconciling then, and in 7 whole racks were not writable. The test's bound assumes an even spread over all racks; the promise counts the bytes that must cross the busiest link.
+`run_testbed` now waits until every disk is online. The limits and the load are unchanged. That the failed runs had such a start is inferred from their counts, because they kept no logs.
+Placement that stays on the first servers is a bug of its own, with the expected failure `restart_confines_new_chunks_to_first_servers`.
 
 **Remains.** A repair of small chunks just beyond the plan can still miss by a little: `test_repair_of_small_chunks_meets_the_bound`. One of the 72 runs lost only 60 chunks, and met its bound by only 0.17 s.
 
-**Test.** `ShortRepairTest.MeetsTheBoundWithThreeToFiveLostChunksForEachServer`. The timed test is unchanged.
+**Test.** `ShortRepairTest.MeetsTheBoundWithThreeToFiveLostChunksForEachServer`. The limits of the timed test are unchanged.

@@ -102,6 +102,12 @@ class ShapedCluster(LocalCluster):
         server_count = len(self.get_nodes(role="chunkserver"))
         wait_until(lambda: bool(self.get_report("status")["chunkservers"]["live"] == server_count))
 
+    def wait_for_online_disks(self) -> None:
+        """A live server gets no chunks until its disks are reconciled, which would skew a load."""
+        wait_until(lambda: all(disk["state"] == "online"
+                               for server in self.get_report("status", "--servers")["servers"]
+                               for disk in server["disks"]))
+
     def stop_nodes(self) -> None:
         self.signal_nodes()
         for process in self.processes.values():
@@ -133,6 +139,7 @@ def run_testbed(topology: Topology, settings: Mapping[str, object],
         network.create_links()
         cluster.create_nodes(settings)
         cluster.start_processes()
+        cluster.wait_for_online_disks()
         yield cluster
     finally:
         cluster.stop_nodes()
