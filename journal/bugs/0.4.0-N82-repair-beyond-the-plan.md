@@ -27,11 +27,12 @@ The fix also ends the expected failure for four lost chunks on each server (N47)
 
 **Cost.** A chunk that is lost during a plan, unless it is a last replica, waits for up to twelve copy times instead of six.
 
-**A second cause, in the fixture.** In the first complete run of CI with this fix (555895b7), the test took 8.58 s against 8.54 s, with 110 lost chunks. Its counters show that two racks sent only 4 and 6 chunks, so the others sent up to 12 instead of 10.
+**A probable second cause, in the fixture; unconfirmed.** In the first complete run of CI with this fix (555895b7), the test took 8.58 s against 8.54 s, with 110 lost chunks. Its counters show that two racks sent only 4 and 6 chunks, so the others sent up to 12 instead of 10.
 All three known failures lost 110 to 113 chunks, where 96 are usual, as if about two racks had received no data. The testbed began its load once all servers were *live*, but a server gets chunks only once its disk is reconciled.
 In 12 of 210 starts, six at a time, some disks were still reconciling then, and in 7 whole racks were not writable. The test's bound assumes an even spread over all racks; the promise counts the bytes that must cross the busiest link.
 `run_testbed` now waits until every disk is online. The limits and the load are unchanged. That the failed runs had such a start is inferred from their counts, because they kept no logs.
 Placement that stays on the first servers is a bug of its own, with the expected failure `restart_confines_new_chunks_to_first_servers`.
+A model that had not written the change accepted it as equally strict, but noted that a poor choice of sources would give the same counts. A forced uneven start with a bound for each resource would decide that; it has not been run.
 
 **Remains.** A repair of small chunks just beyond the plan can still miss by a little: `test_repair_of_small_chunks_meets_the_bound`. One of the 72 runs lost only 60 chunks, and met its bound by only 0.17 s.
 
