@@ -37,6 +37,11 @@ struct Options {
   uint64_t files_per_team = 4;
   uint64_t file_bytes = 0;
   std::string file_prefix;
+  // Requests use only the files of a team whose index is `partition_index` modulo
+  // `partition_count`.
+  uint64_t partition_index = 0;
+  uint64_t partition_count = 1;
+  uint64_t read_bytes = kRecordBytes;
   uint64_t append_bytes = kRecordBytes;
   uint64_t seed = 1;
   double read_fraction = kArchiveReadFraction;
@@ -44,7 +49,7 @@ struct Options {
   double bytes_per_second = 0;
 
   double GetArrivalsPerSecond() const {
-    return std::max(1.0, bytes_per_second) / std::lerp(append_bytes, kRecordBytes, read_fraction);
+    return std::max(1.0, bytes_per_second) / std::lerp(append_bytes, read_bytes, read_fraction);
   }
 
   size_t GetRequestWorkerCount() const {
@@ -70,8 +75,9 @@ class Load {
   explicit Load(const Options& options)
       : options_(options),
         team_bytes_(options.config_paths.size()),
-        schedule_({options.seed, options.config_paths.size(), options.files_per_team,
-                   options.GetArrivalsPerSecond(), options.read_fraction}) {
+        schedule_({options.seed, options.config_paths.size(),
+                   options.files_per_team / options.partition_count, options.GetArrivalsPerSecond(),
+                   options.read_fraction}) {
     for (size_t team = 0; team < options.config_paths.size(); ++team) {
       stores_.push_back(OpenStore(options.config_paths[team]).value());
       const std::string prefix = "/team" + std::to_string(team) + "/" + options.file_prefix;
@@ -160,15 +166,17 @@ class Load {
   };
 
   File& GetFile(size_t team, size_t index) {
-    return files_[team * options_.files_per_team + index];
+    return files_[team * options_.files_per_team + index * options_.partition_count +
+                  options_.partition_index];
   }
 
   Range ChooseRecord(const File& file, uint64_t random_bits) {
     const std::scoped_lock lock(mutex_);
-    const uint64_t initial_count = options_.file_bytes / kRecordBytes;
+    const uint64_t initial_count = options_.file_bytes / options_.read_bytes;
     const uint64_t index = random_bits % (initial_count + file.appended_records.size());
     if (index >= initial_count) return file.appended_records[index - initial_count];
-    return {index * kRecordBytes, kRecordBytes, file.key, index * kRecordBytes};
+    const uint64_t offset = index * options_.read_bytes;
+    return {offset, options_.read_bytes, file.key, offset};
   }
 
   DataSource MakeSource(size_t team, uint64_t key) {
@@ -266,6 +274,10 @@ int RunLoad(int argument_count, char** arguments) {
   app.add_option("--file-bytes", options.file_bytes, "Size of each file")->required();
   app.add_option("--files-per-team", options.files_per_team);
   app.add_option("--file-prefix", options.file_prefix, "Start of the name of each file");
+  app.add_option("--partition-index", options.partition_index);
+  app.add_option("--partition-count", options.partition_count, "Divides --files-per-team");
+  app.add_option("--read-bytes", options.read_bytes,
+                 "Only rackfs supports another size than 4 MiB");
   app.add_option("--append-bytes", options.append_bytes)
       ->check(CLI::Range(uint64_t{1}, kRecordBytes));
   app.add_option("--seed", options.seed);
