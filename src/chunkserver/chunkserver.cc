@@ -78,22 +78,27 @@ void PublishStatus(ServerContext& server) {
 void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_service,
                          CacheService& cache_service) {
   const MasterView view = server.exchange.GetMasterView();
-  const BandwidthSettings& bandwidth = server.options.bandwidth;
-  const uint64_t host_share = bandwidth.host_bandwidth / view.host_server_count;
-  const RateLimit host_cap = GetBackgroundCap(server.options.settings, host_share);
+  server.bandwidth_estimator.UpdateEstimate(server.runtime.GetTime(),
+                                            server.client_reads.GetBytes() +
+                                                server.client_writes.GetBytes() +
+                                                server.repair_writes.GetBytes(),
+                                            view);
+  const BandwidthEstimate& estimate = server.bandwidth_estimator.GetEstimate();
+  const RateLimit host_cap = GetBackgroundCap(server.options.settings, estimate.host_share);
   server.ingress_cap.SetLimit(host_cap);
   server.egress_cap.SetLimit(host_cap);
 
-  const uint64_t rack_share = bandwidth.rack_bandwidth / view.rack_server_count;
   // The time on this server's share of the uplink, weighted by the uplink's oversubscription.
-  const auto uplink_rate = static_cast<double>(rack_share + 1);
+  const auto uplink_rate = static_cast<double>(estimate.rack_share + 1);
   server.uplink_cost =
-      FromSeconds(kMiB / uplink_rate * static_cast<double>(host_share) / uplink_rate);
-  server.client_traffic_limiter.SetUplinkOversubscribed(rack_share < host_share);
+      FromSeconds(kMiB / uplink_rate * static_cast<double>(estimate.host_share) / uplink_rate);
+  server.client_traffic_limiter.SetUplinkOversubscribed(estimate.rack_share < estimate.host_share);
   server.client_traffic_limiter.SetGuaranteedRate(
-      view.is_repair_active ? GetGuaranteedClientRate(std::min(host_share, rack_share)) : 0);
-  admission_service.SampleUsage(std::min(host_share, rack_share));
-  cache_service.UpdateLimits(std::min(host_share, rack_share), view.is_repair_active);
+      view.is_repair_active ? GetGuaranteedClientRate(estimate.guaranteed_rate) : 0);
+
+  admission_service.SampleUsage(estimate.guaranteed_rate);
+
+  cache_service.UpdateLimits(estimate.guaranteed_rate, view.is_repair_active);
 }
 
 Task<> RunPeriodicWork(ServerContext& server, AdmissionService& admission_service,

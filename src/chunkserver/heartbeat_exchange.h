@@ -18,6 +18,8 @@ struct MasterView {
   std::optional<int64_t> latest_clock_offset_ms;
   uint32_t host_server_count = 1;
   uint32_t rack_server_count = 1;
+  // As in the latest HeartbeatReply.
+  std::optional<uint64_t> rack_traffic_rate;
   bool is_repair_active = false;
   Duration max_failing_balance{};
 };

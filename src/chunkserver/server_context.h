@@ -8,6 +8,7 @@
 #include <absl/status/statusor.h>
 #include <prometheus/counter.h>
 
+#include "chunkserver/bandwidth_estimator.h"
 #include "chunkserver/client_traffic_limiter.h"
 #include "chunkserver/heartbeat_exchange.h"
 #include "chunkserver/repair/read_ahead_cache.h"
@@ -58,6 +59,7 @@ struct ServerContext {
   // This server's share of the host's background cap.
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
+  BandwidthEstimator bandwidth_estimator{options.bandwidth, runtime.GetTime()};
   // As in ProbeLinkResponse.
   Duration uplink_cost{};
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};

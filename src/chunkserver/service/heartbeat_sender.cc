@@ -1,6 +1,7 @@
 #include "chunkserver/service/heartbeat_sender.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -84,6 +85,7 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
            .rack_server_count = reply.rack_server_count(),
            .is_repair_active = reply.is_repair_active(),
            .max_failing_balance = reply.max_failing_balance_seconds() * 1s};
+  if (reply.has_rack_traffic_rate()) entry.rack_traffic_rate = reply.rack_traffic_rate();
   master_addresses_.insert(reply.master_addresses().begin(), reply.master_addresses().end());
   if (reply.has_stamp()) exchange_.PublishStamp(reply.stamp());
   if (reply.has_time_unix_ms()) {
@@ -95,6 +97,7 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
 
   // Any master may have issued a token, so it expires by the earliest of their clocks.
   MasterView view;
+  uint64_t traffic_sequence = 0;
   for (const auto& [name, master] : replies_) {
     if (const std::optional<int64_t> offset_ms = master.clock_offset_ms) {
       view.clock_offset_ms = std::min(view.clock_offset_ms.value_or(INT64_MAX), *offset_ms);
@@ -104,6 +107,12 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
     view.host_server_count = std::max(view.host_server_count, master.host_server_count);
     view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);
     view.max_failing_balance = std::max(view.max_failing_balance, master.max_failing_balance);
+    // Of the latest sums, the highest is that of the master that has missed the fewest heartbeats.
+    if (master.rack_traffic_rate && std::tie(master.sequence, master.rack_traffic_rate) >
+                                        std::tie(traffic_sequence, view.rack_traffic_rate)) {
+      traffic_sequence = master.sequence;
+      view.rack_traffic_rate = master.rack_traffic_rate;
+    }
     // The last reply of a failed leader remains during the failover.
     view.is_repair_active |= master.is_repair_active;
   }

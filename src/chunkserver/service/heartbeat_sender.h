@@ -33,6 +33,7 @@ class HeartbeatSender {
     int64_t time_uncertainty_ms = 0;
     uint32_t host_server_count = 0;
     uint32_t rack_server_count = 0;
+    std::optional<uint64_t> rack_traffic_rate;
     bool is_repair_active = false;
     Duration max_failing_balance{};
   };

@@ -160,6 +160,7 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
     }
     sender.previous_boot_id = sender.boot_id;
   }
+  RecordTraffic(sender, *heartbeat);
   const uint64_t reply_stride =
       std::clamp<uint64_t>(senders_.size() / kServersPerReplyStride, 1, kMaxReplyStride);
   // The boot id spreads the replies to servers that started together.
@@ -171,6 +172,20 @@ void HeartbeatReceiver::HandleDatagram(const Datagram& datagram) {
   sender.sequence = heartbeat->sequence();
   UpdateHeartbeat(sender, *heartbeat, *bytes);
   RecordArrival(sender, missed_fraction);
+}
+
+void HeartbeatReceiver::RecordTraffic(Sender& sender, const proto::Heartbeat& heartbeat) {
+  const uint64_t bytes =
+      heartbeat.client_read_bytes() + heartbeat.client_write_bytes() + heartbeat.repair_bytes();
+  const uint64_t previous_bytes = std::exchange(sender.traffic_bytes, bytes);
+  if (heartbeat.boot_id() != sender.boot_id || bytes <= previous_bytes) return;
+  // The traffic of a whole partition must not count as recent.
+  const double recent_bytes = static_cast<double>(bytes - previous_bytes) /
+                              static_cast<double>(heartbeat.sequence() - sender.sequence);
+  const MutexLock lock(mutex_);
+  if (const auto entry = server_counts_.find(heartbeat.name()); entry != server_counts_.end()) {
+    rack_traffic_[entry->second.rack_index].AddAmount(runtime_.GetTime(), recent_bytes);
+  }
 }
 
 void HeartbeatReceiver::UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat,
@@ -220,6 +235,8 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
     if (const auto entry = server_counts_.find(heartbeat.name()); entry != server_counts_.end()) {
       reply.set_host_server_count(entry->second.host_server_count);
       reply.set_rack_server_count(entry->second.rack_server_count);
+      reply.set_rack_traffic_rate(static_cast<uint64_t>(
+          rack_traffic_[entry->second.rack_index].GetValue(runtime_.GetTime())));
     }
     if (const auto entry = recipient_boot_ids_.find(heartbeat.name());
         stamp_ && entry != recipient_boot_ids_.end() && entry->second == heartbeat.boot_id()) {

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/status.h>
 
+#include "common/decaying_sum.h"
 #include "common/mutex.h"
 #include "proto/heartbeat.pb.h"
 #include "rpc/credentials.h"
@@ -56,6 +57,8 @@ class HeartbeatReceiver {
   struct ServerCounts {
     uint32_t host_server_count = 0;
     uint32_t rack_server_count = 0;
+    // The index of that rack in the server table.
+    uint32_t rack_index = 0;
   };
 
   HeartbeatReceiver(Runtime& heartbeat_runtime, ClusterKeys keys, std::string master_name);
@@ -85,6 +88,8 @@ class HeartbeatReceiver {
     TimePoint heartbeat_time;
     uint64_t boot_id = 0;
     uint64_t sequence = 0;
+    // The bytes that the boot had read for clients or written at `sequence`.
+    uint64_t traffic_bytes = 0;
     // As in its latest Arrival.
     Duration listening_time{};
     Duration missed_time{};
@@ -99,6 +104,8 @@ class HeartbeatReceiver {
   Task<> ReceiveHeartbeats();
   Task<> AdvanceListeningTime();
   void HandleDatagram(const Datagram& datagram);
+  // Precedes the update of the boot id and the sequence of `sender`.
+  void RecordTraffic(Sender& sender, const proto::Heartbeat& heartbeat);
   // Clears the counters of `heartbeat`, which was parsed from `bytes`.
   void UpdateHeartbeat(Sender& sender, proto::Heartbeat& heartbeat, std::string_view bytes);
   // `missed_fraction` applies to the time since the previous arrival.
@@ -112,6 +119,8 @@ class HeartbeatReceiver {
   // The datagrams since the last advance of the listening time.
   int64_t received_count_ = 0;
   absl::flat_hash_map<std::string, Sender> senders_;
+  // By ServerCounts::rack_index.
+  absl::flat_hash_map<uint32_t, DecayingSum> rack_traffic_;
   // Reused for each heartbeat.
   std::string state_bytes_;
   TimePoint next_warning_time_ = TimePoint::min();

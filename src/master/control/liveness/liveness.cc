@@ -284,7 +284,7 @@ void LivenessMonitor::PublishServerCounts() {
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
     counts_by_name[server.name] = {counts_by_host[server.host_index],
-                                   counts_by_rack[server.rack_index]};
+                                   counts_by_rack[server.rack_index], server.rack_index};
   }
   receiver_.SetServerCounts(std::move(counts_by_name));
 }
