@@ -27,9 +27,17 @@ TEST_F(ParityLoadTest, EncodingAdvancesWhileReadersSaturateTheServers) {
     reader.process->GetRuntime().Spawn(ReadContinuously(reader));
   }
   ASSERT_TRUE(WaitForPendingStripe());
-  ASSERT_GT(FetchStatus().traffic().client_read(), SelectNodes().size() * kLinkBandwidth / 2);
+  // The status has the rate of one second, in which a server sends at most two pieces.
+  uint64_t rate_sum = 0;
+  uint64_t sample_count = 0;
   EXPECT_TRUE(WaitForStatus(
-      [](const auto& status) { return status.parity().bytes_without_parity() == 0; }, 5min));
+      [&](const auto& status) {
+        rate_sum += status.traffic().client_read();
+        ++sample_count;
+        return status.parity().bytes_without_parity() == 0;
+      },
+      5min));
+  EXPECT_GT(rate_sum / sample_count, SelectNodes().size() * kLinkBandwidth / 2);
 }
 
 TEST_F(ParityLoadTest, EncodingAndCompactionAdvanceWhileMovesWait) {
