@@ -14,9 +14,9 @@ from fleet_plan import FIRST_CHUNKSERVER_PORT, Machine
 from topology import MASTER_COUNT
 from traffic_meter import format_ruleset
 
-# RFC 2544 reserves 198.18.0.0/15 for benchmarks.
-MACHINE_GATEWAY = "198.18.0.1"
-SWITCH_GATEWAY = "198.18.0.2"
+# RFC 2544 reserves 198.18.0.0/15 for benchmarks. Each link is a /31 subnet.
+MACHINE_GATEWAY = "198.18.0.2"
+SWITCH_GATEWAY = "198.18.0.3"
 HOST_SUBNET = "198.18.1.0/24"
 UPLINK = "uplink"
 # A packet outside the tracked window would not be translated, and would reset its connection.
@@ -24,7 +24,11 @@ ROUTER_SETTINGS = ("ipv4/ip_forward", "netfilter/nf_conntrack_tcp_be_liberal")
 
 
 def get_host_address(server_index: int) -> str:
-    return f"198.18.1.{server_index + 1}"
+    return f"198.18.1.{2 * server_index + 3}"
+
+
+def get_host_gateway(server_index: int) -> str:
+    return f"198.18.1.{2 * server_index + 2}"
 
 
 def format_prefix(namespace: str | None) -> list[str]:
@@ -57,7 +61,7 @@ class RackNetwork:
         run_script(None, "ip", [
             f"link add {UPLINK} mtu {profile.mtu} type veth "
             f"peer name {UPLINK} mtu {profile.mtu} netns {self.switch}",
-            f"address add {MACHINE_GATEWAY} peer {SWITCH_GATEWAY} dev {UPLINK}",
+            f"address add {MACHINE_GATEWAY}/31 dev {UPLINK}",
             f"link set {UPLINK} up", f"route add {HOST_SUBNET} via {SWITCH_GATEWAY}"])
         self.connect_to_gateway(self.switch, SWITCH_GATEWAY, MACHINE_GATEWAY,
                                 profile.rack_bandwidth)
@@ -65,20 +69,20 @@ class RackNetwork:
         run_script(self.switch, "ip", (line for index, host in enumerate(self.hosts) for line in (
             f"link add {host} mtu {profile.mtu} type veth "
             f"peer name {UPLINK} mtu {profile.mtu} netns {self.get_namespace(index)}",
-            f"address add {SWITCH_GATEWAY} peer {get_host_address(index)} dev {host}",
+            f"address add {get_host_gateway(index)}/31 dev {host}",
             f"link set {host} up")))
         run_script(self.switch, "tc",
                    (self.format_shaper(host, profile.host_bandwidth) for host in self.hosts))
         for index in range(len(self.hosts)):
             self.connect_to_gateway(self.get_namespace(index), get_host_address(index),
-                                    SWITCH_GATEWAY, profile.host_bandwidth)
+                                    get_host_gateway(index), profile.host_bandwidth)
         self.translate_addresses()
         self.create_counters()
 
     def connect_to_gateway(self, namespace: str, address: str, gateway: str,
                            bandwidth: int) -> None:
         run_script(namespace, "ip", [
-            "link set lo up", f"address add {address} peer {gateway} dev {UPLINK}",
+            "link set lo up", f"address add {address}/31 dev {UPLINK}",
             f"link set {UPLINK} up", f"route add default via {gateway}"])
         run_script(namespace, "tc", [self.format_shaper(UPLINK, bandwidth)])
 
