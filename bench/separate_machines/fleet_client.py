@@ -136,6 +136,7 @@ class FleetClient:
         profile = self.profile
         rate = profile.get_offered_rate(load_name) / profile.get_process_count()
         self.machine.wait_for_phase(first_phase)
+        self.kill_processes()
         for process_index in self.list_process_indexes():
             options = ["--read-fraction=1"] if load_name == "shared" else [
                 f"--partition-index={process_index}",
@@ -152,15 +153,21 @@ class FleetClient:
         self.machine.wait_for_phase_end(last_phase)
         self.stop_arrivals(first_phase)
 
+    def kill_processes(self) -> None:
+        """Keeps the backlog of one load from distorting the next."""
+        for processes in self.processes.values():
+            for process in processes:
+                process.kill()
+                process.wait()
+
     def collect_outputs(self) -> None:
         """An operation is a row of its kind, start, latency and success."""
+        self.kill_processes()
         self.result |= {"operations": {}, "metadata": "", "failed_processes": []}
         for name, processes in self.processes.items():
             for index, process in enumerate(processes):
-                if process.poll() != 0:
+                if process.returncode != 0:
                     self.result["failed_processes"].append([name, process.returncode])
-                process.kill()
-                process.wait()
                 output = (self.machine.state_directory / f"{name}-{index}").read_text()
                 if name == "metadata":
                     self.result["metadata"] = output

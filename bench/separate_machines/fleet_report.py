@@ -75,6 +75,7 @@ class FleetReport:
         self.print_registration("restart", self.profile.rack_count - 1)
         self.print_transfer("verify", 1 / (self.profile.rack_count - 1))
         print_header("Requests", "Offered, completed MB/s", "Median, p99, longest, s",
+                     "p99 of the median client, s",
                      "Refused (p99, longest, s); dropped; failed", *USAGE_HEADER, "The slowest 1%")
         before_p99 = self.print_requests("mix", self.phases["mix"])
         fault_p99 = self.print_requests("mix", repair, "from the fault to the end of the repair")
@@ -200,6 +201,9 @@ class FleetReport:
             label or phase.name,
             f"{len(requests) * rate_per_request:.0f}, {completed_count * rate_per_request:.0f}",
             format_quantiles((item.latency for item in admitted), 0.5, 0.99, 1),
+            format_quantiles((compute_quantile(
+                (item.latency for item in admitted if item.client_index == index), 0.99)
+                for index in {item.client_index for item in admitted}), 0.5),
             f"{len(refused)}" + f" ({format_quantiles(refused, 0.99, 1)})" * bool(refused)
             + f"; {sum(item.kind == 'dropped' for item in requests)}"
             + f"; {sum(not item.is_successful for item in admitted)}",
@@ -260,8 +264,12 @@ class FleetReport:
         print("- fsck:", {key: value for key, value in fsck.items() if key != "affected_files"})
         print(f"- Most dead servers: {max(row['chunkservers']['dead'] for row in self.statuses)}; "
               f"the lost rack has {self.profile.servers_per_rack}.")
-        for key in ("exited_nodes", "failed_processes"):
-            print(f"- {key}:", [item for result in self.results for item in result.get(key, [])])
+        print("- Nodes that exited:",
+              [item for result in self.results for item in result.get("exited_nodes", [])])
+        print("- Load processes by exit status; -9 means that requests remained pending, which the "
+              "table omits:", dict(collections.Counter(
+                  f"{name} {status}" for client in self.clients.values()
+                  for name, status in client["failed_processes"])))
         end = self.phases["verify"].end
         steals = (100 * compute_mean(result["usage"], "steal", 0, end) for result in self.results)
         print(f"- {len(self.results)} machines; the last was ready at "
