@@ -8,8 +8,9 @@
 namespace rackfs {
 
 // The low-priority queue of the event loop. In each turn it resumes its coroutines one after
-// another until `time_per_turn` has passed, so clients wait for that time and one step at most,
-// however many background tasks are runnable. See journal/master-background-work.md.
+// another until a time limit, however many background tasks are runnable. The limit is
+// `time_per_turn`, or a fifth of a longer turn, so that a busy loop does not starve them. See
+// journal/master-background-work.md.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the tasks of `tasks`.
 class BackgroundQueue {
@@ -31,6 +32,8 @@ class BackgroundQueue {
   Waiter::List continuations_;
   Waiter::List waiters_;
   ConditionVariable step_start_;
+  // When the previous turn ended, or the queue ceased to be empty.
+  TimePoint yield_time_;
   // Set by the first step of a turn.
   std::optional<TimePoint> turn_end_time_;
   bool is_dispatching_ = false;

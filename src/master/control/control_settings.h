@@ -37,10 +37,10 @@ struct ControlSettings {
 
   // The limit of connections to chunkservers. Not a setting: it follows from MasterOptions.
   size_t max_connection_count = SIZE_MAX;
-  // The servers that are registered at one time.
-  size_t max_registration_count = 64;
+  // The servers that are registered at one time. Each takes about five round trips.
+  size_t max_registration_count = 256;
   // The servers whose digests, and the disks whose listings, are compared at one time.
-  size_t max_reconciliation_count = 64;
+  size_t max_reconciliation_count = 256;
 
   // See BackgroundQueue.
   Duration background_time_per_turn = 100us;

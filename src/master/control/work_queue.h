@@ -59,7 +59,9 @@ class WorkQueue {
  private:
   static constexpr Duration kMinBackoff = 50ms;
   static constexpr Duration kMaxBackoff = 2s;
-  static constexpr size_t kRunsPerSlice = 8;
+  static constexpr size_t kRunsPerStep = 8;
+  // A slice waits for several turns of the event loop, which can take 10 ms each under load.
+  static constexpr size_t kRunsPerSlice = 8 * kRunsPerStep;
 
   struct Entry {
     TimePoint due_time = kNoDeadline;
@@ -83,7 +85,11 @@ class WorkQueue {
       entries_[key].due_time = kNoDeadline;
       ++running_count_;
       context_.Spawn(RunHandler(key));
-      if (++run_count % kRunsPerSlice == 0) co_await context_.EndSlice();
+      if (++run_count % kRunsPerSlice == 0) {
+        co_await context_.EndSlice();
+      } else if (run_count % kRunsPerStep == 0) {
+        co_await context_.EndStep();
+      }
     }
   }
 

@@ -20,6 +20,12 @@ constexpr Duration kRefusalInterval = 2s;
 // A boot that has asked for no examination for this long is forgotten.
 constexpr Duration kSilentBootLifetime = 1min;
 
+// The servers of a rack have adjacent indexes, so after a mass restart they would become writable
+// together, and their uplink would carry all writes. A random delay mixes the racks of a cluster
+// that is too large to be registered at once.
+constexpr size_t kServersPerDelayUnit = 256;
+constexpr Duration kDelayUnit = 25ms;
+
 proto::ClusterCommand BuildRegisterCommand(const proto::GetRegistrationResponse& registration) {
   proto::ClusterCommand command;
   proto::RegisterServer& server = *command.mutable_register_server();
@@ -80,7 +86,14 @@ void ServerRegistrar::RequestRegistration(const proto::Heartbeat& heartbeat) {
   }
   if (!examination.request_time) examination.request_time = request_time;
   senders_[heartbeat.name()] = {heartbeat.address(), heartbeat.boot_id()};
-  queue_.Schedule(heartbeat.name());
+  const ServerTable& servers = context_.GetServers();
+  const size_t unit_count = servers.GetServerCount() / kServersPerDelayUnit;
+  const std::optional<ServerIndex> index = servers.FindServer(heartbeat.name());
+  Duration delay{};
+  if (unit_count > 0 && index && servers.GetServer(*index).boot_id != heartbeat.boot_id()) {
+    delay = Duration(context_.runtime.GetRandomBelow(unit_count * kDelayUnit.count()));
+  }
+  queue_.Schedule(heartbeat.name(), delay);
 }
 
 bool ServerRegistrar::IsClone(const proto::Heartbeat& heartbeat) const {
