@@ -1,4 +1,6 @@
 // Restarts of more chunkservers than the leader reconciles at one time.
+#include <map>
+
 #include "metadata/metadata_state.h"
 #include "simulation/harness/control_fixture.h"
 
@@ -80,6 +82,50 @@ TEST_F(MassRestartTest, DisksOfAServerAreReconciledConcurrently) {
   // Three round trips for each disk would take 54 s.
   EXPECT_LT(RestartChunkservers(50ms), 5s);
   ExpectFullRedundancy();
+}
+
+TEST_F(MassRestartTest, OpenChunksLeaveTheFirstRacksWhenTheOthersReturn) {
+  constexpr size_t kWriterCount = 60;
+  seed_ = GTEST_FLAG_GET(random_seed);
+  options_.rack_count = 10;
+  options_.chunkservers_per_rack = 1;
+  options_.master.chunk_bytes = kMaxChunkBytes;
+  options_.master.chunk_idle_timeout = 1min;
+  options_.master.control.dead_timeout = 1min;
+  StartCluster(1);
+  const Nodes nodes = SelectNodes();
+  const Nodes late_nodes(nodes.begin() + 3, nodes.end());
+  CutPower(late_nodes);
+  GetWorld().RunFor(5s);
+  std::vector<std::shared_ptr<StreamWriter>> writers;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    writers.push_back(client_.core->CreateFile({.path = absl::StrFormat("/file%d", index)}));
+  }
+  const auto write_to_all_files = [&](const std::string& text) {
+    for (const auto& writer : writers) {
+      ASSERT_OK(client_.RunTask(writer->Write(Buffer::CopyFrom(text))));
+      ASSERT_OK(client_.RunTask(writer->Flush()));
+    }
+  };
+  write_to_all_files("before,");
+
+  StartNodes(late_nodes);
+  ASSERT_TRUE(WaitForStatus(
+      [&](const auto& status) { return status.writable_racks() == options_.rack_count; }));
+  GetWorld().RunFor(2s);
+  write_to_all_files("after");
+
+  std::map<DiskId, size_t> replica_counts;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    ASSERT_OK(client_.RunTask(writers[index]->Close({})));
+    const std::string path = absl::StrFormat("/file%d", index);
+    EXPECT_EQ(client_.RunTask(client_.core->ReadFile(path)).value().GetView(), "before,after");
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile(path)).value();
+    for (const auto& replica : layout.extents.back().replicas) ++replica_counts[replica.disk_id];
+  }
+  for (const auto& [disk_id, replica_count] : replica_counts) {
+    EXPECT_LE(replica_count, 2 * kReplicaCount * kWriterCount / options_.rack_count);
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "master/control/liveness/unreachable_disks.h"
+#include "master/control/placement/open_chunk_spreader.h"
 #include "master/control/status_report.h"
 
 namespace rackfs {
@@ -55,7 +56,8 @@ LeaderTerm::LeaderTerm(const ControlEnvironment& environment, const Leadership& 
                 .on_chunk_verified =
                     std::bind_front(&DeletionChecker::RecordVerification, &deletion_checker_)}),
       dispatcher_(context_, {monitor_, tracker_, checker_, scheduler_, budget_}),
-      rebalancer_(context_, placement_, repair_queue_, stripe_spreads_, tracker_) {
+      rebalancer_(context_, placement_, active_copysets_, repair_queue_, stripe_spreads_,
+                  tracker_) {
   context_.Spawn(Run());
 }
 
@@ -213,12 +215,14 @@ Task<> LeaderTerm::Run() {
   context_.Spawn(parity_census_.CountContinuously());
   context_.Spawn(safety_census_.CountContinuously());
   context_.Spawn(stripe_spreads_.Run());
+  context_.Spawn(SpreadOpenChunks(context_));
   is_ready_ = true;
   while (context_.IsActive()) {
     const bool is_encoding =
         encoding_state_.inactive_reason.empty() && parity_census_.HasScannedTable();
     active_copysets_.SetUnprotectedChunkCount(
         is_encoding ? std::optional(parity_census_.GetTotals().unprotected_count) : std::nullopt);
+    active_copysets_.AdaptToStoredBytes();
     unreachable_disks_ = FindDisksUnreachableByPeers(context_, kMaxAvoidedDiskCount);
     co_await PublishMetrics();
     co_await context_.Sleep(kMetricsInterval);

@@ -1,5 +1,7 @@
 #include "master/control/placement/active_copysets.h"
 
+#include <map>
+#include <ranges>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -26,17 +28,49 @@ class ActiveCopysetsTest : public ::testing::Test {
                      const DiskList& avoided_disks = {}) {
     std::set<ServerSet> server_sets;
     used_disks_.clear();
+    rack_replica_counts_.clear();
     for (size_t count = 0; count < chunk_count; ++count) {
       now_ += FromSeconds(kChunkBytes / bytes_per_second);
       const auto disks = copysets_->ChoosePlacement(now_, kChunkBytes, avoided_disks).value();
       EXPECT_EQ(model_->GetCatalog().GetSpread(disks).GetRackCount(), 3);
-      for (const DiskIndex disk : disks) model_->GetCatalog().AddLoad(disk);
+      for (const DiskIndex disk : disks) {
+        model_->GetCatalog().AddLoad(disk);
+        ++rack_replica_counts_[model_->GetCatalog().GetDisk(disk).rack];
+      }
       used_disks_.insert(disks.begin(), disks.end());
       server_sets.insert(GetServerSet(model_->GetCatalog(), disks));
     }
     return server_sets.size();
   }
 
+  // Returns the highest ratio of a rack's new replicas to the mean of all racks.
+  double MeasureRackLoad(size_t chunk_count, double bytes_per_second) {
+    PlaceChunks(chunk_count, bytes_per_second);
+    const auto rack_count = static_cast<double>(model_->GetCatalog().GetWritableRacks().size());
+    return std::ranges::max(rack_replica_counts_ | std::views::values) * rack_count /
+           static_cast<double>(kReplicaCount * chunk_count);
+  }
+
+  void SetCondition(DiskIndex first_disk, DiskCondition condition) {
+    DiskCatalog& catalog = model_->GetCatalog();
+    for (DiskIndex disk = first_disk; disk < catalog.GetDiskCount(); ++disk) {
+      DiskView view = catalog.GetDisk(disk);
+      view.condition = condition;
+      catalog.PutDisk(disk, view);
+    }
+  }
+
+  void SetStoredBytes(uint64_t stored_bytes) {
+    DiskCatalog& catalog = model_->GetCatalog();
+    for (DiskIndex disk = 0; disk < catalog.GetDiskCount(); ++disk) {
+      DiskView view = catalog.GetDisk(disk);
+      view.stored_bytes = stored_bytes;
+      catalog.PutDisk(disk, view);
+    }
+    copysets_->AdaptToStoredBytes();
+  }
+
+  std::map<RackIndex, uint32_t> rack_replica_counts_;
   std::optional<ClusterModel> model_;
   std::optional<ActiveCopysets> copysets_;
   std::set<DiskIndex> used_disks_;
@@ -56,6 +90,51 @@ TEST_F(ActiveCopysetsTest, SetCountFollowsTheWriteRateInBothDirections) {
   EXPECT_NEAR(PlaceChunks(10'000, 15e9), 1000, 10);
   now_ += 1min;
   EXPECT_EQ(PlaceChunks(2000, 1e9), 256);
+}
+
+TEST_F(ActiveCopysetsTest, NoRackGetsTwiceItsShare) {
+  for (const size_t rack_count : {100, 200, 400}) {
+    CreateCluster(rack_count);
+    EXPECT_LT(MeasureRackLoad(1024, 1e9), 2) << "rack_count=" << rack_count;
+    EXPECT_LT(MeasureRackLoad(2048, 15e9), 2) << "rack_count=" << rack_count;
+  }
+}
+
+TEST_F(ActiveCopysetsTest, SetsOfTheFirstRacksEndWhenTheOthersReturn) {
+  CreateCluster(100);
+  SetCondition(3 * 30, DiskCondition::kSuspect);
+  PlaceChunks(256, 1e9);
+  SetCondition(0, DiskCondition::kHealthy);
+  EXPECT_LT(MeasureRackLoad(256, 1e9), 2);
+}
+
+TEST_F(ActiveCopysetsTest, ReturnOfOneRackKeepsTheSets) {
+  CreateCluster(100);
+  SetCondition(99 * 30, DiskCondition::kSuspect);
+  PlaceChunks(256, 1e9);
+  const std::set<DiskIndex> previous_disks = used_disks_;
+  SetCondition(0, DiskCondition::kHealthy);
+  PlaceChunks(256, 1e9);
+  EXPECT_EQ(used_disks_, previous_disks);
+}
+
+TEST_F(ActiveCopysetsTest, ServerIsInTwoSetsAtMostAlsoIfNoCopysetIsWritable) {
+  CreateCluster(400);
+  SetCondition(30 * 30, DiskCondition::kSuspect);
+  PlaceChunks(256, 1e9);
+  for (const DiskIndex disk : used_disks_) {
+    EXPECT_LE(model_->GetCatalog().GetDisk(disk).open_chunk_count, 2) << "disk=" << disk;
+  }
+}
+
+TEST_F(ActiveCopysetsTest, SetTakesASixteenthOfTheDataOfAMeanDisk) {
+  CreateCluster(100);
+  SetStoredBytes(0);
+  EXPECT_GT(PlaceChunks(1024, 1e9), 1000);
+  SetStoredBytes(16 * (2 * kChunkBytes));
+  EXPECT_NEAR(PlaceChunks(1024, 1e9), 512, 5);
+  SetStoredBytes(1024 * kGiB);
+  EXPECT_EQ(copysets_->GetBytesPerDisk(), 16 * kGiB);
 }
 
 TEST_F(ActiveCopysetsTest, SetOfDenseServersUsesAllTheirDisks) {

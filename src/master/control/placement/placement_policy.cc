@@ -107,6 +107,7 @@ absl::StatusOr<PlacementPolicy::Placement> PlacementPolicy::ChooseAcceptedPlacem
     if (catalog_.GetWritableDisks().size() * kScarceWritableDivisor < catalog_.GetDiskCount())
       break;
   }
+  if (disks.empty()) disks = ChooseArbitraryDisks(avoided_disks, is_accepted);
   CompletePlacement(avoided_disks, disks);
   CompletePlacement({}, disks);
   // While its zone is being changed, one rack can supply two of the writable zones.
@@ -187,6 +188,25 @@ DiskList PlacementPolicy::ChooseCopyset(std::span<const DiskIndex> anchors,
     if (choice_count++ == 0 || GetCost(*copyset) < GetCost(disks)) disks = *copyset;
   }
   return disks;
+}
+
+DiskList PlacementPolicy::ChooseArbitraryDisks(std::span<const DiskIndex> avoided_disks,
+                                               CopysetPredicate is_accepted) {
+  DiskList best_disks;
+  std::pair<bool, double> min_cost;
+  size_t choice_count = 0;
+  for (int attempt = 0; attempt < kMaxAttemptCount && choice_count < options_.choice_count;
+       ++attempt) {
+    DiskList disks;
+    CompletePlacement(avoided_disks, disks);
+    if (!kStandardRedundancy.HasEnoughRacks(disks.size())) break;
+    const std::pair cost(!is_accepted(disks), GetLoad(disks));
+    choice_count += cost.first ? 0 : 1;
+    if (!best_disks.empty() && cost >= min_cost) continue;
+    min_cost = cost;
+    best_disks = std::move(disks);
+  }
+  return best_disks;
 }
 
 std::optional<DiskList> PlacementPolicy::SampleCopyset(std::span<const DiskIndex> anchors) {

@@ -110,6 +110,10 @@ class PlacementPolicy {
   // Returns the best of `choice_count` usable copysets, or no disks if it finds none.
   DiskList ChooseCopyset(std::span<const DiskIndex> anchors,
                          std::span<const DiskIndex> avoided_disks, CopysetPredicate is_accepted);
+  // Returns the least loaded of several sets of writable disks that ignore the copysets, and
+  // prefers one for which `is_accepted` holds. Returns no disks if it needs `avoided_disks`.
+  DiskList ChooseArbitraryDisks(std::span<const DiskIndex> avoided_disks,
+                                CopysetPredicate is_accepted);
   std::optional<DiskList> SampleCopyset(std::span<const DiskIndex> anchors);
 
   // Returns the member that `key` selects as a further copy beside `spread`, with a probability

@@ -26,6 +26,8 @@ constexpr double kToleranceDeviations = 4;
 // The least tolerance, in chunks. With a few chunks on each of thousands of disks,
 // random placement exceeds any number of standard deviations on some of them.
 constexpr double kMinToleranceChunkCount = 32;
+// The same in active copysets, each of which puts many chunks on its disks at once.
+constexpr double kMinToleranceSetCount = 8;
 
 }  // namespace
 
@@ -91,9 +93,11 @@ void Rebalancer::ComputeBalances() {
         static_cast<double>(context_.GetChunks().GetInventory(disk).sealed_bytes);
     balances_[disk] = {
         stored_bytes - share,
-        std::max({kToleranceFraction * share,
-                  kToleranceDeviations * std::sqrt(share * total_bytes / total_count),
-                  kMinToleranceChunkCount * long_chunk_bytes})};
+        std::max(
+            {kToleranceFraction * share,
+             kToleranceDeviations * std::sqrt(share * total_bytes / total_count),
+             kMinToleranceChunkCount * long_chunk_bytes,
+             kMinToleranceSetCount * static_cast<double>(active_copysets_.GetBytesPerDisk())})};
   }
   for (const auto& [chunk_id, move] : tracker_.GetMoves()) {
     if (!context_.GetChunks().FindReplica(chunk_id, move.source)) continue;

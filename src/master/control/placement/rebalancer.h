@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "master/control/placement/placement_policy.h"
+#include "master/control/placement/active_copysets.h"
 #include "master/control/placement/stripe_spreader.h"
 #include "master/control/placement/zone_spreader.h"
 #include "master/control/repair/redundancy_tracker.h"
@@ -16,10 +16,12 @@ namespace rackfs {
 // chunks of a copyset to the same disk, which leaves the number of copysets unchanged.
 class Rebalancer {
  public:
-  Rebalancer(LeaderContext& context, const PlacementPolicy& placement, const RepairQueue& queue,
+  Rebalancer(LeaderContext& context, const PlacementPolicy& placement,
+             const ActiveCopysets& active_copysets, const RepairQueue& queue,
              StripeSpreadTracker& spreads, RedundancyTracker& tracker)
       : context_(context),
         placement_(placement),
+        active_copysets_(active_copysets),
         queue_(queue),
         spreads_(spreads),
         tracker_(tracker),
@@ -67,6 +69,7 @@ class Rebalancer {
 
   LeaderContext& context_;
   const PlacementPolicy& placement_;
+  const ActiveCopysets& active_copysets_;
   const RepairQueue& queue_;
   StripeSpreadTracker& spreads_;
   RedundancyTracker& tracker_;
