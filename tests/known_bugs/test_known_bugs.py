@@ -49,7 +49,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "recover_misjudges_uncommitted_entries.py",
     "recover_misjudges_uncommitted_entries.py refused",
     "recovery_prefers_a_snapshot_that_the_owner_overwrote.py",
-    "restart_confines_new_chunks_to_first_servers.py",
     "restarts_of_masters_postpone_deletion.py",
     "slow_link_stalls_encoding.py",
     "survivors_of_a_cold_stripe_are_not_rebuilt.py",
