@@ -98,6 +98,7 @@ TEST_F(MassRestartTest, OpenChunksLeaveTheFirstRacksWhenTheOthersReturn) {
   CutPower(late_nodes);
   GetWorld().RunFor(5s);
   std::vector<std::shared_ptr<StreamWriter>> writers;
+  writers.reserve(kWriterCount);
   for (size_t index = 0; index < kWriterCount; ++index) {
     writers.push_back(client_.core->CreateFile({.path = absl::StrFormat("/file%d", index)}));
   }
