@@ -85,6 +85,12 @@ void MeasureSmallClusters() {
   MeasureRepair({"10x10 disk 3000x256MiB", hundred_servers, 3000, 256 * kMiB});
   MeasureRepair({"4x1 host 64x1MiB", {std::vector<size_t>(4, 1), slow_hosts}, 64, kMiB});
   MeasureRepair({"12x6 disk 20000x8MiB", {twelve_racks}, 20000, 8 * kMiB});
+  const ClusterModel::Options full_count = {.rack_sizes = std::vector<size_t>(200, 60),
+                                            .bandwidths = {40'000'000, 60'000'000, 40'000'000},
+                                            .task_latency = 100ms};
+  MeasureRepair({"200x60 uplink 44000x16MiB", full_count, 44'000, 16 * kMiB});
+  MeasureRepair({"200x60 uplink 200000x16MiB", full_count, 200'000, 16 * kMiB, 1, 5});
+  MeasureRepair({"200x60 uplink 230000x16MiB", full_count, 230'000, 16 * kMiB, 1, 5});
 }
 
 // Fills 70% of a cluster and prints the spread of the used fractions.

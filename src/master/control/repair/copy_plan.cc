@@ -1,7 +1,6 @@
 #include "master/control/repair/copy_plan.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <limits>
 #include <optional>
@@ -26,10 +25,6 @@ constexpr double kMinBytesPerSecond = 160 * kKiB;
 // A plan would keep its low rates after the other tasks on a resource have ended.
 constexpr double kMinFreeFraction = 0.75;
 
-// The choice of disks minimizes the sum of this power of each resource's time, which the longest
-// times dominate.
-constexpr double kCostExponent = 8;
-
 // Each round lets every chunk change its disk. The first rounds favor a change, since one that
 // gains nothing itself can make room for another chunk.
 constexpr int kSourceRoundCount = 8;
@@ -37,8 +32,20 @@ constexpr int kExploringRoundCount = 6;
 constexpr int kDestinationRoundCount = 3;
 constexpr double kUnchangedDiskPenalty = 1.2;
 
+// A round compares about this many destinations in all, which bounds the time for which a plan
+// occupies the event loop of the leader. A large plan has many racks, so few choices even them out.
+constexpr size_t kComparisonsPerRound = 16'384;
+constexpr size_t kMinComparedDestinationCount = 8;
+
 // Among equally loaded destinations, the emptier one is chosen.
 constexpr double kUsedSpaceWeight = 0.1;
+
+// The choice of disks minimizes the sum of the eighth power of each resource's time, which the
+// longest times dominate.
+double ComputeCost(double seconds) {
+  const double square = seconds * seconds;
+  return (square * square) * (square * square);
+}
 
 // The bytes that the planned copies send over each resource.
 class ResourceLoads {
@@ -46,37 +53,50 @@ class ResourceLoads {
   explicit ResourceLoads(const BandwidthBudget& budget) : budget_(budget) {}
 
   void AddBytes(const ResourceList& resources, double byte_count) {
-    for (const Resource& resource : resources) bytes_[resource.id] += resource.weight * byte_count;
+    for (const Resource& resource : resources) {
+      FindLoad(resource).byte_count += resource.weight * byte_count;
+    }
   }
 
   // The time that the busiest of `resources` needs.
   double GetMaxSeconds(const ResourceList& resources) const {
     double seconds = 0;
-    for (const Resource& resource : resources) seconds = std::max(seconds, GetSeconds(resource, 0));
+    for (const Resource& resource : resources) {
+      const Load& load = FindLoad(resource);
+      seconds = std::max(seconds, load.byte_count / load.free_rate);
+    }
     return seconds;
   }
 
   double GetAddedCost(const ResourceList& resources, double byte_count) const {
-    const auto get_cost = [](double seconds) { return std::pow(seconds, kCostExponent); };
     double cost = 0;
     for (const Resource& resource : resources) {
-      cost += get_cost(GetSeconds(resource, byte_count)) - get_cost(GetSeconds(resource, 0));
+      const Load& load = FindLoad(resource);
+      cost += ComputeCost((load.byte_count + resource.weight * byte_count) / load.free_rate) -
+              ComputeCost(load.byte_count / load.free_rate);
     }
     return cost;
   }
 
  private:
-  double GetSeconds(Resource resource, double added_bytes) const {
-    const auto entry = bytes_.find(resource.id);
-    const double byte_count =
-        (entry == bytes_.end() ? 0 : entry->second) + resource.weight * added_bytes;
-    resource.weight = 1;
-    const uint64_t free_rate = budget_.GetAvailableRate({resource}, 1);
-    return byte_count / static_cast<double>(std::max<uint64_t>(free_rate, 1));
+  struct Load {
+    double byte_count = 0;
+    double free_rate = 0;
+  };
+
+  // The result is valid until the next call.
+  Load& FindLoad(Resource resource) const {
+    Load& load = loads_[resource.id];
+    if (load.free_rate == 0) {
+      resource.weight = 1;
+      load.free_rate =
+          static_cast<double>(std::max<uint64_t>(budget_.GetAvailableRate({resource}, 1), 1));
+    }
+    return load;
   }
 
   const BandwidthBudget& budget_;
-  absl::flat_hash_map<uint32_t, double> bytes_;
+  mutable absl::flat_hash_map<uint32_t, Load> loads_;
 };
 
 class CopyPlanner {
@@ -149,7 +169,14 @@ class CopyPlanner {
     const DiskIndex old_destination = copy.destination;
     const DiskList& conflicts = choices_[copy.group].conflicts[copy.chunk_id];
     std::optional<std::pair<bool, double>> min_cost;
-    for (const DiskIndex disk : copy.group->candidate_destinations) {
+    const DiskList& candidates = copy.group->candidate_destinations;
+    const size_t compared_count =
+        std::max(kMinComparedDestinationCount, kComparisonsPerRound / copies_.size());
+    // Groups may have the same candidates.
+    const size_t first_index = compared_count < candidates.size() ? copy.group->id : 0;
+    for (size_t count = 0; count < candidates.size(); ++count) {
+      if (count >= compared_count && min_cost && !min_cost->first) break;
+      const DiskIndex disk = candidates[(first_index + count) % candidates.size()];
       if (!has_choice && !new_counts.contains(disk) &&
           !absl::c_linear_search(copy.group->used_destinations, disk)) {
         continue;

@@ -19,8 +19,8 @@ constexpr size_t kMaxExaminedGroupCount = 16;
 // Each task is the best of this many sources, so that a pass over a dense rack is not quadratic.
 constexpr size_t kMaxComparedSourceCount = 32;
 constexpr size_t kMaxTaskChunkCount = 256;
-// Bounds the time for which a plan occupies the event loop of the leader.
-constexpr size_t kMaxPlannedChunkCount = 512;
+// A plan of this size occupies the event loop of the leader for about 60 ms.
+constexpr size_t kMaxPlannedChunkCount = 4096;
 constexpr Duration kPostponement = 1s;
 constexpr uint32_t kMaxRateHalvingCount = 6;
 

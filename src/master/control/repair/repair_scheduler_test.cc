@@ -397,6 +397,20 @@ TEST(ShortRepairTest, MeetsTheBoundWithThreeToFiveLostChunksForEachServer) {
   }
 }
 
+TEST(ShortRepairTest, MeetsTheBoundWithAFewLostChunksForEachOfTwoHundredUplinks) {
+  const ClusterModel::Options options = {.rack_sizes = std::vector<size_t>(200, 60),
+                                         .bandwidths = {.host_bandwidth = 40'000'000,
+                                                        .rack_bandwidth = 60'000'000,
+                                                        .disk_bandwidth = 40'000'000},
+                                         .task_latency = 100ms};
+  const ClusterModel::RepairResult result =
+      ClusterModel(options).RepairLostRack(60'000, 1, 16 * kMiB);
+  EXPECT_GT(result.replica_count, 700);
+  EXPECT_EQ(result.unrepaired_count, 0);
+  EXPECT_LT(result.peak_utilization, kBackgroundBandwidthFraction);
+  EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.min_seconds);
+}
+
 struct RackLoss {
   const char* name;
   ClusterModel::Options options;
