@@ -92,9 +92,7 @@ void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_serv
   const auto uplink_rate = static_cast<double>(estimate.rack_share + 1);
   server.uplink_cost =
       FromSeconds(kMiB / uplink_rate * static_cast<double>(estimate.host_share) / uplink_rate);
-  server.client_traffic_limiter.SetUplinkOversubscribed(estimate.rack_share < estimate.host_share);
-  server.client_traffic_limiter.SetGuaranteedRate(
-      view.is_repair_active ? GetGuaranteedClientRate(estimate.guaranteed_rate) : 0);
+  server.client_traffic_limiter.UpdateLimits(estimate, view.is_repair_active);
 
   admission_service.SampleUsage(estimate.guaranteed_rate);
 

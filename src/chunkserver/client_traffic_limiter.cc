@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "chunkserver/resource_limits.h"
 #include "common/buffer_sequence.h"
 #include "common/constants.h"
 #include "common/server_identity.h"
@@ -12,7 +13,7 @@
 namespace rackfs {
 namespace {
 
-// A window takes this long at the guaranteed rate. The queueing delay is about the same.
+// A window takes this long at the current rate. The queueing delay is about the same.
 constexpr Duration kWindowDuration = 8ms;
 // A read crosses at most one uplink and an append two, so a read gets this fraction of a window.
 constexpr uint64_t kReadSliceDivisor = 2;
@@ -30,7 +31,7 @@ constexpr uint64_t kMinWindowSegmentCount = 4;
 
 // Loss is at least this many retransmissions between two samples. A tail loss probe is one.
 constexpr uint64_t kMinLostSegmentCount = 3;
-// Lost bytes fill a bucket that drains at this fraction of the guaranteed rate. Loss is heavy if
+// Lost bytes fill a bucket that drains at this fraction of the current rate. Loss is heavy if
 // draining it takes longer than this time.
 constexpr double kToleratedLossFraction = 0.02;
 constexpr Duration kHeavyLossDrainTime = 2s;
@@ -39,6 +40,12 @@ constexpr Duration kMaxSampleInterval = 1s;
 // The limit prevents the loss that activates it, so it must last much longer than its reaction
 // time.
 constexpr Duration kActiveDuration = 30s;
+
+// The streams report one overflow of a queue at different times.
+constexpr Duration kMinDecreaseInterval = 2 * kMinSampleInterval;
+constexpr Duration kMinIncreaseInterval = 500ms;
+// From this payload on, an uplink is full. One that the limit keeps from overflowing exceeds it.
+constexpr double kFullUplinkUtilization = 0.85;
 
 uint64_t CountBytes(const std::vector<Buffer>& parts) {
   uint64_t byte_count = 0;
@@ -64,7 +71,7 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   }
 
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
-    if (limiter_.guaranteed_bytes_per_second_ == 0) return stream_->Write(std::move(parts));
+    if (limiter_.bytes_per_second_ == 0) return stream_->Write(std::move(parts));
     DetectLoss();
     if (!is_assured_ && CountBytes(parts) >= kMinLimitedBytes) return WriteSlices(std::move(parts));
     return stream_->Write(std::move(parts));
@@ -135,10 +142,9 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
     Runtime& runtime = limiter_.runtime_;
     const uint64_t slice_bytes = GetSliceBytes();
     // A whole slice gets the time of a window.
-    const Duration timeout =
-        FromSeconds(static_cast<double>(CountBytes(slice) * limiter_.GetWindowBytes()) /
-                    static_cast<double>(slice_bytes) /
-                    static_cast<double>(limiter_.guaranteed_bytes_per_second_));
+    const Duration timeout = FromSeconds(
+        static_cast<double>(CountBytes(slice) * limiter_.GetWindowBytes()) /
+        static_cast<double>(slice_bytes) / static_cast<double>(limiter_.bytes_per_second_));
     Semaphore::Permit stream_lock = co_await slice_mutex_.Acquire();
     // A stream that cannot send now would waste its turn.
     while (IsLimited() && GetTransportState().unsent_bytes >= slice_bytes) {
@@ -197,8 +203,21 @@ class ClientTrafficLimiter::LimitedStream : public Stream,
   uint64_t lost_segment_count_ = 0;
 };
 
-void ClientTrafficLimiter::SetGuaranteedRate(uint64_t guaranteed_bytes_per_second) {
-  guaranteed_bytes_per_second_ = guaranteed_bytes_per_second;
+void ClientTrafficLimiter::UpdateLimits(const BandwidthEstimate& estimate, bool is_repair_active) {
+  const TimePoint now = runtime_.GetTime();
+  const bool is_uplink_full = estimate.uplink_utilization >= kFullUplinkUtilization;
+  const uint64_t max_rate = GetGuaranteedClientRate(estimate.host_share);
+  is_uplink_oversubscribed_ = estimate.rack_share < estimate.host_share;
+  min_bytes_per_second_ =
+      GetGuaranteedClientRate(is_uplink_full ? estimate.guaranteed_rate : estimate.available_rate);
+  if (!IsActive() && !AreReceiveWindowsShared()) {
+    bytes_per_second_ = max_rate;
+  } else if (!is_uplink_full && now >= rate_change_time_ + kMinIncreaseInterval) {
+    bytes_per_second_ *= 2;
+    rate_change_time_ = now;
+  }
+  bytes_per_second_ = std::min(std::max(bytes_per_second_, min_bytes_per_second_), max_rate);
+  if (!is_repair_active) bytes_per_second_ = 0;
 }
 
 std::shared_ptr<Stream> ClientTrafficLimiter::WrapStream(std::shared_ptr<Stream> stream) {
@@ -206,7 +225,7 @@ std::shared_ptr<Stream> ClientTrafficLimiter::WrapStream(std::shared_ptr<Stream>
 }
 
 bool ClientTrafficLimiter::IsActive() const {
-  return guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
+  return bytes_per_second_ > 0 && runtime_.GetTime() < active_until_;
 }
 
 Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices(TeamId team_id) {
@@ -227,11 +246,12 @@ Task<absl::Status> ClientTrafficLimiter::WaitForQueuedSlices(TeamId team_id) {
 }
 
 void ClientTrafficLimiter::RecordLoss(uint64_t byte_count, bool is_assured) {
-  if (guaranteed_bytes_per_second_ == 0) return;
+  if (bytes_per_second_ == 0) return;
   const TimePoint now = runtime_.GetTime();
   loss_drain_time_ = std::max(loss_drain_time_, now) +
                      FromSeconds(static_cast<double>(byte_count) / kToleratedLossFraction /
-                                 static_cast<double>(guaranteed_bytes_per_second_));
+                                 static_cast<double>(bytes_per_second_));
+  DecreaseRate();
   if (is_uplink_oversubscribed_ || is_assured) active_until_ = now + kActiveDuration;
   if (loss_drain_time_ <= now + kHeavyLossDrainTime) return;
   loss_drain_time_ = now + kHeavyLossDrainTime;
@@ -244,12 +264,19 @@ void ClientTrafficLimiter::RecordIncomingLoss(uint64_t byte_count) {
   // A single retransmission may be a tail loss probe.
   if (now < std::exchange(incoming_loss_time_, now) + kMaxSampleInterval) {
     incoming_loss_until_ = now + kActiveDuration;
+    DecreaseRate();
   }
 }
 
+void ClientTrafficLimiter::DecreaseRate() {
+  const TimePoint now = runtime_.GetTime();
+  if (bytes_per_second_ == 0 || now < decrease_time_ + kMinDecreaseInterval) return;
+  bytes_per_second_ = std::max(bytes_per_second_ / 2, min_bytes_per_second_);
+  rate_change_time_ = decrease_time_ = now;
+}
+
 bool ClientTrafficLimiter::AreReceiveWindowsShared() const {
-  return IsOverloaded() ||
-         (guaranteed_bytes_per_second_ > 0 && runtime_.GetTime() < incoming_loss_until_);
+  return IsOverloaded() || (bytes_per_second_ > 0 && runtime_.GetTime() < incoming_loss_until_);
 }
 
 bool ClientTrafficLimiter::IsOverloaded() const {
@@ -257,7 +284,7 @@ bool ClientTrafficLimiter::IsOverloaded() const {
 }
 
 uint64_t ClientTrafficLimiter::GetWindowBytes() const {
-  const uint64_t byte_count = guaranteed_bytes_per_second_ / (1s / kWindowDuration);
+  const uint64_t byte_count = bytes_per_second_ / (1s / kWindowDuration);
   return std::max<uint64_t>(byte_count / kMinSliceBytes, 1) * kMinSliceBytes;
 }
 

@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "chunkserver/bandwidth_estimator.h"
 #include "common/identifiers.h"
 #include "runtime/network.h"
 #include "runtime/runtime.h"
@@ -21,6 +22,10 @@ namespace rackfs {
 // So it uses any idle bandwidth but adds little to a queue. After heavy loss, the streams also take
 // turns, and share their receive windows. journal/oversubscribed-uplinks.md has the measurements.
 //
+// The rate starts at the clients' part of the host link, because few servers of a rack may be
+// sending. Each loss halves it, down to the bandwidth that is available to this server, and it
+// doubles again while the uplink is not full. See journal/client-limit-rate.md.
+//
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive the operations of its streams.
 class ClientTrafficLimiter {
  public:
@@ -29,14 +34,9 @@ class ClientTrafficLimiter {
   explicit ClientTrafficLimiter(Runtime& runtime)
       : runtime_(runtime), slice_mutex_(runtime, 1, QueueWaitMetric("client_bandwidth")) {}
 
-  // `guaranteed_bytes_per_second` is zero while no repair runs, which disables the limiter.
-  void SetGuaranteedRate(uint64_t guaranteed_bytes_per_second);
-
-  // Unless the uplink is oversubscribed, only heavy loss or that of an assured stream activates
-  // the limiter.
-  void SetUplinkOversubscribed(bool is_oversubscribed) {
-    is_uplink_oversubscribed_ = is_oversubscribed;
-  }
+  // Call after each heartbeat interval. The limiter is disabled unless `is_repair_active`. Unless
+  // the uplink is oversubscribed, only heavy loss or that of an assured stream activates it.
+  void UpdateLimits(const BandwidthEstimate& estimate, bool is_repair_active);
 
   // Returns a stream that is subject to the limit until Stream::MarkAsAssured().
   std::shared_ptr<Stream> WrapStream(std::shared_ptr<Stream> stream);
@@ -55,12 +55,17 @@ class ClientTrafficLimiter {
   class LimitedStream;
 
   void RecordLoss(uint64_t byte_count, bool is_assured);
+  void DecreaseRate();
   bool IsOverloaded() const;
   bool AreReceiveWindowsShared() const;
   uint64_t GetWindowBytes() const;
 
   Runtime& runtime_;
-  uint64_t guaranteed_bytes_per_second_ = 0;
+  // The rate that the timeouts guarantee, and from which the windows follow. Zero if disabled.
+  uint64_t bytes_per_second_ = 0;
+  uint64_t min_bytes_per_second_ = 0;
+  TimePoint decrease_time_ = TimePoint::min();
+  TimePoint rate_change_time_ = TimePoint::min();
   bool is_uplink_oversubscribed_ = true;
   // When the bucket of lost bytes will be empty.
   TimePoint loss_drain_time_ = TimePoint::min();

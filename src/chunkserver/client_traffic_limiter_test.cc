@@ -55,8 +55,35 @@ class ClientTrafficLimiterTest : public ::testing::Test {
     EXPECT_OK(world_.RunTask(process_, stream_->Write({})));
   }
 
+  // Leaves the limiter no choice of its rate.
+  void SetGuaranteedRate(uint64_t bytes_per_second, bool is_oversubscribed = true) {
+    const uint64_t share = bytes_per_second * 100 / 65 + 1;
+    limiter_.UpdateLimits({.host_share = share,
+                           .rack_share = is_oversubscribed ? share - 1 : share,
+                           .guaranteed_rate = share,
+                           .available_rate = share},
+                          /*is_repair_active=*/true);
+  }
+
+  // One heartbeat interval of a server whose link is 32 times its share of the uplink.
+  void UpdateSharedUplink(double utilization, uint64_t available_share_count = 1) {
+    constexpr uint64_t kShare = kGuaranteedRate * 100 / 65 + 1;
+    world_.RunFor(250ms);
+    limiter_.UpdateLimits({.host_share = 32 * kShare,
+                           .rack_share = kShare,
+                           .guaranteed_rate = kShare,
+                           .available_rate = available_share_count * kShare,
+                           .uplink_utilization = utilization},
+                          /*is_repair_active=*/true);
+  }
+
+  uint64_t MeasureReceiveWindow() {
+    EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
+    return fake_->window_bytes;
+  }
+
   void ActivateLimiter() {
-    limiter_.SetGuaranteedRate(kGuaranteedRate);
+    SetGuaranteedRate(kGuaranteedRate);
     LoseSegments(50);
     ASSERT_TRUE(limiter_.IsActive());
   }
@@ -73,7 +100,7 @@ class ClientTrafficLimiterTest : public ::testing::Test {
 TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
   LoseSegments(10);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
-  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  SetGuaranteedRate(kGuaranteedRate);
   LoseSegments(1);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
   LoseSegments(10);
@@ -81,12 +108,12 @@ TEST_F(ClientTrafficLimiterTest, IsActiveOnlyDuringRepairAndAfterRecentLoss) {
   world_.RunFor(30s);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
   LoseSegments(10);
-  limiter_.SetGuaranteedRate(0);
+  limiter_.UpdateLimits({}, /*is_repair_active=*/false);
   EXPECT_EQ(MeasureWriteMs(*stream_), 0);
 }
 
 TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfTheRate) {
-  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  SetGuaranteedRate(kGuaranteedRate);
   const auto local_fake = std::make_shared<FakeStream>();
   local_fake->state.unacknowledged_segment_count = 0;
   const std::shared_ptr<Stream> local_stream = limiter_.WrapStream(local_fake);
@@ -103,7 +130,7 @@ TEST_F(ClientTrafficLimiterTest, StreamsTakeTurnsOnlyAboveALossOfTwoPercentOfThe
 }
 
 TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLightLoss) {
-  limiter_.SetGuaranteedRate(4 * kGuaranteedRate);
+  SetGuaranteedRate(4 * kGuaranteedRate);
   fake_->state.unacknowledged_segment_count = 64;
   LoseSegments(40);
   EXPECT_NEAR(MeasureWriteMs(*stream_), 500, 20);
@@ -112,8 +139,7 @@ TEST_F(ClientTrafficLimiterTest, ForwardedFramesGetTwiceTheRateOfReadsAfterLight
 }
 
 TEST_F(ClientTrafficLimiterTest, OnlyHeavyLossActivatesItBehindAnUplinkWithSpareBandwidth) {
-  limiter_.SetGuaranteedRate(kGuaranteedRate);
-  limiter_.SetUplinkOversubscribed(false);
+  SetGuaranteedRate(kGuaranteedRate, /*is_oversubscribed=*/false);
   LoseSegments(10);
   EXPECT_FALSE(limiter_.IsActive());
   LoseSegments(50);
@@ -163,7 +189,7 @@ TEST_F(ClientTrafficLimiterTest, LimitsTheReceiveWindowWhileActive) {
   ActivateLimiter();
   EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
   EXPECT_EQ(fake_->window_bytes, 16 * kKiB);
-  limiter_.SetGuaranteedRate(0);
+  limiter_.UpdateLimits({}, /*is_repair_active=*/false);
   EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, 1)).status());
   EXPECT_EQ(fake_->window_bytes, 0);
 }
@@ -182,7 +208,7 @@ TEST_F(ClientTrafficLimiterTest, RepeatedIncomingLossLimitsOnlyTheReceiveWindows
     EXPECT_OK(world_.RunTask(process_, stream_->Read(payload_, kMiB)).status());
     return fake_->window_bytes;
   };
-  limiter_.SetGuaranteedRate(kGuaranteedRate);
+  SetGuaranteedRate(kGuaranteedRate);
   EXPECT_EQ(measure_window_after_loss(1000), 0);
   EXPECT_EQ(measure_window_after_loss(0), 0);
   EXPECT_EQ(measure_window_after_loss(1000), 0);
@@ -193,11 +219,35 @@ TEST_F(ClientTrafficLimiterTest, RepeatedIncomingLossLimitsOnlyTheReceiveWindows
 }
 
 TEST_F(ClientTrafficLimiterTest, LightLossOfAnAssuredStreamActivatesItBehindAnyUplink) {
-  limiter_.SetGuaranteedRate(kGuaranteedRate);
-  limiter_.SetUplinkOversubscribed(false);
+  SetGuaranteedRate(kGuaranteedRate, /*is_oversubscribed=*/false);
   stream_->MarkAsAssured();
   LoseSegments(10);
   EXPECT_TRUE(limiter_.IsActive());
+}
+
+TEST_F(ClientTrafficLimiterTest, OneLossLeavesHalfOfTheHostLinkEvenToADistantPeer) {
+  // No slice is acknowledged before its timeout.
+  fake_->state.unacknowledged_segment_count = 1000;
+  fake_->identity = kServerIdentityPrefix;
+  UpdateSharedUplink(/*utilization=*/0.9);
+  LoseSegments(10);
+  EXPECT_NEAR(MeasureWriteMs(*stream_), 1000.0 / 16, 10);
+  EXPECT_EQ(MeasureReceiveWindow(), 16 * 16 * kKiB);
+}
+
+TEST_F(ClientTrafficLimiterTest, RepeatedLossLowersTheRateToTheEqualShareOfAFullUplink) {
+  UpdateSharedUplink(/*utilization=*/0.9, /*available_share_count=*/4);
+  for (int count = 0; count < 6; ++count) LoseSegments(3);
+  for (int count = 0; count < 20; ++count) UpdateSharedUplink(0.9, 4);
+  EXPECT_EQ(MeasureReceiveWindow(), 16 * kKiB);
+}
+
+TEST_F(ClientTrafficLimiterTest, RateRecoversWhileTheUplinkHasIdleBandwidth) {
+  UpdateSharedUplink(/*utilization=*/0.5, /*available_share_count=*/4);
+  for (int count = 0; count < 6; ++count) LoseSegments(3);
+  EXPECT_EQ(MeasureReceiveWindow(), 4 * 16 * kKiB);
+  for (int count = 0; count < 8; ++count) UpdateSharedUplink(0.5, 4);
+  EXPECT_EQ(MeasureReceiveWindow(), 32 * 16 * kKiB);
 }
 
 TEST_F(ClientTrafficLimiterTest, AssuredStreamIsUnlimited) {
