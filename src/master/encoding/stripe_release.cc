@@ -34,9 +34,11 @@ bool AwaitsTrim(LeaderTerm& term, const Stripe& stripe) {
   });
 }
 
-// True if the parity and vacant members of the standard `stripes` are to be held for a backup.
+// True if the members of the standard `stripes` are to be held for a backup. The members in
+// `kept_chunk_ids` stay together in one stripe.
 bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
-                       std::span<const Stripe* const> stripes) {
+                       std::span<const Stripe* const> stripes,
+                       std::span<const ChunkId> kept_chunk_ids) {
   const ClusterState& state = term.GetContext().GetState();
   const proto::BackupProgress& backup = state.GetBackupHolds().GetProgress();
   const bool is_backup_finished = backup.finished_log_index() == backup.start_log_index();
@@ -48,11 +50,14 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
                                        kMaxVacancyAge - 24h - settings.trash_lifetime) {
       return false;
     }
-    // A vacant member of a later stripe may be from one that the backup contains. After a
+    // A member that leaves a later stripe may be from one that the backup contains. After a
     // restore, absent ones are gone for good.
+    const bool loses_member = std::ranges::any_of(stripe->GetDataChunkIds(), [&](ChunkId id) {
+      return std::ranges::count(kept_chunk_ids, id) == 0;
+    });
     may_be_in_backup |=
         !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index() ||
-        (stripe->vacancy_unix_ms && backup.start_log_index() != 0 &&
+        (loses_member && backup.start_log_index() != 0 &&
          term.GetTracker().GetStripeOutages().CountAbsentMembers(stripe->stripe_id) == 0);
     for (const ChunkId chunk_id : stripe->chunk_ids) {
       if (state.GetChunks().GetOwner(chunk_id) == kStripeOwner)
@@ -62,6 +67,15 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
   const WritableSpace space = term.GetWritableSpace();
   return may_be_in_backup && term.GetParityCensus().HasScannedTable() && !space.is_nearly_full &&
          held_bytes <= space.byte_count / kWritableSpaceDivisor;
+}
+
+// True if one of the standard `stripes` is about to rebuild a member. Nothing could afterwards.
+bool AwaitsRebuild(LeaderTerm& term, std::span<const Stripe* const> stripes) {
+  return std::ranges::any_of(stripes, [&](const Stripe* stripe) {
+    const size_t absent_count =
+        term.GetTracker().GetStripeOutages().CountAbsentMembers(stripe->stripe_id);
+    return !stripe->IsCold() && absent_count > 0 && absent_count <= stripe->parity_count;
+  });
 }
 
 // Returns one command, or one for each stripe below feature level 5.
@@ -90,6 +104,12 @@ absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
   const auto replaced_stripes = ListReplacedStripes(state, storage_class, chunk_ids);
   ASSIGN_OR_RETURN(const proto::MemberRelease release,
                    PrepareRelease(term, replaced_stripes, chunk_ids));
+  const bool holds_members = ShouldHoldMembers(
+      term, settings, replaced_stripes,
+      state.GetStripes().FindStripe(commits.front().stripe_id())->GetDataChunkIds());
+  if (holds_members && AwaitsRebuild(term, replaced_stripes)) {
+    return absl::AbortedError("a replaced stripe lacks a member that the latest backup may need");
+  }
   const bool has_level_5 = state.HasFeatureLevel(kFeatureLevel5);
   std::vector<proto::ClusterCommand> commands;
   for (const proto::CommitStripe& commit : commits) {
@@ -101,7 +121,7 @@ absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
     }
     proto::CommitStripe& command = *commands.emplace_back().mutable_commit_stripe();
     command = commit;
-    command.set_holds_replaced_members(ShouldHoldMembers(term, settings, replaced_stripes));
+    command.set_holds_replaced_members(holds_members);
     if (has_level_5) *command.mutable_release() = release;
   }
   return commands;
@@ -167,7 +187,8 @@ Task<bool> RemoveCommittedStripe(LeaderTerm& term, const MasterSettings& setting
   removal.set_stripe_id(stripe_id);
   if (context.GetState().HasFeatureLevel(kFeatureLevel5)) {
     *removal.mutable_release() = *release;
-    removal.set_holds_members(ShouldHoldMembers(term, settings, {&stripe, 1}));
+    removal.set_holds_members(ShouldHoldMembers(term, settings, {&stripe, 1}, {}));
+    if (removal.holds_members() && AwaitsRebuild(term, {&stripe, 1})) co_return false;
   }
   co_return (co_await context.Propose(std::move(command))).ok();
 }

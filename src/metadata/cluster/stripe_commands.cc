@@ -267,12 +267,21 @@ absl::Status ClusterState::CommitStripe(const proto::CommitStripe& command) {
       parity_length = std::max<uint32_t>(parity_length, chunks_.FindChunk(chunk_id)->length);
       const Stripe* replaced_stripe = stripes_.FindCommittedStripe(chunk_id, stripe.storage_class);
       if (replaced_stripe == nullptr) continue;
-      if (command.holds_replaced_members() || stripe.IsCold())
+      const auto is_omitted = [&](ChunkId id) {
+        return std::ranges::count(stripe.chunk_ids, id) == 0;
+      };
+      if (command.holds_replaced_members() || stripe.IsCold()) {
         HoldStripeForBackup(*replaced_stripe);
-      // In a backup, the single copies that stay also depend on the members that leave.
-      for (const ChunkId member_id : replaced_stripe->GetDataChunkIds()) {
-        if (stripe.IsCold() && std::ranges::count(stripe.chunk_ids, member_id) == 0) {
-          HoldChunkForBackup(member_id);
+        // Once the members are in several stripes, a purge can drop one of those without a hold.
+        const bool is_divided =
+            HasFeatureLevel(kFeatureLevel5) &&
+            std::ranges::any_of(replaced_stripe->GetDataChunkIds(), [&](ChunkId id) {
+              return chunks_.GetOwner(id) != kStripeOwner && is_omitted(id);
+            });
+        // In a backup, the single copies that stay also depend on the members that leave.
+        for (const ChunkId member_id : replaced_stripe->GetDataChunkIds()) {
+          if (is_divided || (stripe.IsCold() && is_omitted(member_id)))
+            HoldChunkForBackup(member_id);
         }
       }
       DropStripe(replaced_stripe->stripe_id);
@@ -296,7 +305,9 @@ absl::Status ClusterState::RemoveStripe(const proto::RemoveStripe& command) {
   if (stripe == nullptr) return absl::OkStatus();
   if (!stripe->IsPending() && HasFeatureLevel(kFeatureLevel5)) {
     RETURN_IF_ERROR(ValidateReleases(*this, *stripe, {}, command.release()));
-    if (stripe->IsCold() || command.holds_members()) HoldStripeForBackup(*stripe);
+    if (stripe->IsCold() || command.holds_members()) {
+      for (const ChunkId chunk_id : stripe->chunk_ids) HoldChunkForBackup(chunk_id);
+    }
   } else if (!stripe->IsPending() && stripe->IsCold()) {
     for (const ChunkId chunk_id : stripe->GetDataChunkIds()) {
       if (!DependsOnColdStripe(chunk_id)) continue;

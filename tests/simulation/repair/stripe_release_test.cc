@@ -384,6 +384,51 @@ TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossTwoReplacements) {
   for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
 }
 
+TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossAClassChangeAndAPurge) {
+  if (GetParam() < kFeatureLevel5) GTEST_SKIP() << "the log holds only parity and vacant members";
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/archive")));
+  ASSERT_OK(SetRule("/archive"));
+  for (int index = 0; index < 12; ++index)
+    ASSERT_OK(
+        client_.RunTask(client_.core->Rename(GetPath(index), absl::StrCat("/archive/", index))));
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetState().GetStripes().FindStripe(stripe.stripe_id) == nullptr; }));
+
+  // The backup needs the members of both later stripes.
+  for (int index = 0; index < 12; ++index) ASSERT_OK(Purge(absl::StrCat("/archive/", index)));
+  for (int index = 12; index < 16; ++index) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
+  CreateBackup("next");
+  EXPECT_TRUE(WaitUntil([&] { return ListReplicas(SelectNodes()).empty(); }));
+}
+
+TEST_P(StripeReleaseTest, ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup) {
+  options_.master.control.scrub_period = 10s;
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const ChunkId lost_id = chunk_ids_[GetPath(0)];
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(lost_id);
+  SetRepairRate(0);
+  ASSERT_EQ(DamageAllReplicas(lost_id), kReplicaCount);
+  ASSERT_TRUE(
+      WaitForStatus([](const auto& status) { return status.chunks().under_replicated() > 0; }));
+  for (int index = 0; index < 12; ++index) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  SetRepairRate(1);
+
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetState().GetStripes().FindStripe(stripe.stripe_id) == nullptr; }));
+  EXPECT_TRUE(WaitUntil([&] {
+    return std::ranges::count_if(GetState().GetChunks().GetReplicas(lost_id), [](Replica replica) {
+             return replica.state == ReplicaState::kGood;
+           }) == kReplicaCount;
+  }));
+}
+
 TEST_P(StripeReleaseTest, HeldColdChunkKeepsItsStripeOnlyUntilTheNextBackup) {
   options_.master.compaction_interval = 2s;
   StartWithColdFiles(12);
