@@ -221,8 +221,8 @@ absl::Status Mutation::CompactFile(const proto::Commit& request, std::span<const
     if (!extent.IsHole()) tables_.cluster.HoldChunkForBackup(extent.GetChunkId());
   }
   if (tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
-    for (const proto::ChunkSummary& chunk : request.chunks()) {
-      tables_.cluster.SetChunkOwner(chunk.chunk_id(), file.team_id);
+    for (const Extent& extent : extents) {
+      tables_.cluster.SetChunkOwner(extent.GetChunkId(), file.team_id);
     }
   }
   tree_.ChangeExtents(file.slot, [&](ExtentList& list) {

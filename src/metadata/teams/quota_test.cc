@@ -196,5 +196,25 @@ TEST_F(QuotaChargeTest, AdministratorCannotCompactALockedFile) {
               HasReason(ErrorReason::kRetentionLocked));
 }
 
+TEST_F(QuotaChargeTest, CompactionChargesASealedCopyToTheTeamOfTheFile) {
+  ApplyText("cluster {raise_feature_level {feature_level: 5}}");
+  const FileId file_id = PutFile("/a/file", 10).value().file_id();
+  const TeamId team_id = GetClient().principal.team_id;
+  SelectClient("admin");
+  const proto::Extent source = LookUpFileId(file_id)->extents(0).extent();
+  const proto::Extent copy = LookUpFileId(PutFile("/copy", 10)->file_id())->extents(0).extent();
+
+  proto::MutationResponse session;
+  ASSERT_TRUE(
+      session.ParseFromString(ApplyText("client {is_server: true request {open_session {}}}")));
+  ApplyText(StrFormat(
+      "client {is_server: true request {session_id: %d sequence: 1 first_pending_sequence: 1 "
+      "commit {file {file_id: %d} extents {%s} compact {expected_extents {%s}}}}}",
+      session.session_id(), file_id, copy.ShortDebugString(), source.ShortDebugString()));
+
+  ASSERT_EQ(LookUpFileId(file_id)->extents(0).extent().chunk_id(), copy.chunk_id());
+  EXPECT_EQ(GetState().GetClusterState().GetChunks().GetOwner(copy.chunk_id()), team_id);
+}
+
 }  // namespace
 }  // namespace rackfs::metadata
