@@ -28,6 +28,7 @@ class HistoryReader {
     }
     for (const proto::TrashEntry& entry : entries) {
       affected_paths_.insert(entry.path());
+      sequences_by_time_[entry.deletion_time_unix_ms()] = entry.sequence();
       if (entry.file().is_directory()) directory_events_[entry.path()][entry.sequence()] = nullptr;
       if (entry.renamed_path().empty()) continue;
       affected_paths_.insert(entry.renamed_path());
@@ -70,7 +71,14 @@ class HistoryReader {
 
   // A change time is an upper bound, so a fast clock never makes a later file an original.
   bool IsUnchanged(const proto::FileInfo& file) const {
-    return file.change_time_unix_ns() / kNanosecondsPerMs < original_limit_unix_ms_;
+    const auto is_early = [this](int64_t time_unix_ns) {
+      return time_unix_ns / kNanosecondsPerMs < original_limit_unix_ms_;
+    };
+    // A recovery has advanced the change time of a file that it restored.
+    const bool was_present = file.earlier_deletion_time_unix_ms() >= recovery_time_unix_ms_ &&
+                             is_early(file.earlier_change_time_unix_ns());
+    return was_present ||
+           is_early(std::max(file.change_time_unix_ns(), file.snapshot_time_unix_ns()));
   }
 
   // Adds `file` and everything below it. Returns whether it is an original.
@@ -109,6 +117,7 @@ class HistoryReader {
         .version = file.version(),
         .modification_time_unix_ns = file.modification_time_unix_ns(),
         .change_time_unix_ms = file.change_time_unix_ns() / kNanosecondsPerMs,
+        .recovery_time_unix_ms = file.recovery_time_unix_ms(),
         .trash_id = location.trash_id != 0 ? location.trash_id : file.file_id(),
         .deletion_sequence = location.deletion_sequence,
         .departure_sequence = location.deletion_sequence,
@@ -116,7 +125,6 @@ class HistoryReader {
         .is_original = is_original,
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
-        .has_recovery_time = file.recovery_time_unix_ms() != 0,
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
     if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())
@@ -167,6 +175,18 @@ class HistoryReader {
     return FindOrigin(path, sequence, [](const proto::TrashEntry&) { return true; });
   }
 
+  // A recovery has undone the renames between its time and its execution, which is the change time.
+  PathOrigin FindOriginOfRestoredFile(const EntryVersion& file) const {
+    PathOrigin restored_origin =
+        FindOrigin(file.path, file.deletion_sequence, [&](const proto::TrashEntry& rename) {
+          return file.change_time_unix_ms <= rename.deletion_time_unix_ms() + 1;
+        });
+    const auto first_undone = sequences_by_time_.lower_bound(file.recovery_time_unix_ms);
+    if (first_undone == sequences_by_time_.begin()) return restored_origin;
+    PathOrigin origin = FindOrigin(restored_origin.path, std::prev(first_undone)->second + 1);
+    return origin.first_rename != nullptr ? origin : restored_origin;
+  }
+
   static void MoveToOrigin(EntryVersion& version, PathOrigin origin) {
     if (origin.first_rename != nullptr)
       version.departure_sequence = origin.first_rename->sequence();
@@ -199,7 +219,10 @@ class HistoryReader {
       if (version.IsLive() && !includes_live_entries) continue;
       PathOrigin origin = FindOrigin(version.path, version.deletion_sequence);
       version.has_renamed_ancestor = origin.path != version.path;
-      if (version.is_original) MoveToOrigin(version, std::move(origin));
+      if (!version.is_original) continue;
+      const bool is_restored =
+          !version.is_directory && version.change_time_unix_ms >= original_limit_unix_ms_;
+      MoveToOrigin(version, is_restored ? FindOriginOfRestoredFile(version) : std::move(origin));
     }
     // A later file returns with the directory in which it was during the rename.
     const std::set<uint64_t> undone_sequences = FindUndoneRenames();
@@ -221,6 +244,8 @@ class HistoryReader {
   std::set<std::string> affected_paths_;
   // By path and sequence: the rename by which a directory arrived, or null if one left.
   std::map<std::string, std::map<uint64_t, const proto::TrashEntry*>> directory_events_;
+  // The last deletion in each millisecond.
+  std::map<int64_t, uint64_t> sequences_by_time_;
   bool has_renames_ = false;
   TreeHistory history_;
 };

@@ -26,6 +26,8 @@ struct EntryVersion {
   uint64_t version = 0;
   int64_t modification_time_unix_ns = 0;
   int64_t change_time_unix_ms = 0;
+  // The time to which a recovery has restored it, or zero.
+  int64_t recovery_time_unix_ms = 0;
   // The trash entry that contains it, or that its removal would create.
   uint64_t trash_id = 0;
   uint64_t deletion_sequence = kLiveSequence;
@@ -40,8 +42,6 @@ struct EntryVersion {
   bool is_from_other_tree = false;
   // A recovery to the same time has restored it.
   bool is_recovered = false;
-  // A recovery to any time has restored it.
-  bool has_recovery_time = false;
   bool is_changed_by_no_purge_key = false;
 };
 

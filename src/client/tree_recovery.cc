@@ -51,7 +51,6 @@ class TreeRecovery {
   Task<absl::StatusOr<UndeleteTreeResult>> Recover(std::vector<UndeleteConflict> conflicts) {
     result_.conflicts = std::move(conflicts);
     MarkSuccessorsOfRecoveredFiles();
-    FindLaterSnapshots();
     std::ranges::sort(history_.versions, {},
                       [this](const EntryVersion& version) { return GetSortKey(version); });
     SelectFiles();
@@ -75,7 +74,6 @@ class TreeRecovery {
   Priority GetPriority(const EntryVersion& version) const {
     if (version.IsLive() && destination_ != root_) return Priority::kAtOtherDestination;
     if (version.is_recovered) return Priority::kRecovered;
-    if (snapshot_ids_.contains(version.file_id)) return Priority::kNoPurgeKey;
     if (version.is_original || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs) {
       return Priority::kOriginal;
     }
@@ -107,27 +105,7 @@ class TreeRecovery {
       const auto recovered = deletion_sequences.find(file.path);
       file.is_recovered |= recovered != deletion_sequences.end() && !file.is_directory &&
                            file.deletion_sequence > recovered->second &&
-                           !file.is_changed_by_no_purge_key && !file.has_recovery_time;
-    }
-  }
-
-  // The files of a snapshot have the change times of their sources. One that has followed a newer
-  // version at its path was not there at the recovery time.
-  void FindLaterSnapshots() {
-    std::vector<const EntryVersion*> files;
-    for (const EntryVersion& entry : history_.versions) {
-      if (!entry.is_directory) files.push_back(&entry);
-    }
-    std::ranges::sort(files, {}, [](const EntryVersion* file) {
-      return std::tie(file->path, file->departure_sequence, file->deletion_sequence);
-    });
-    const EntryVersion* newest = nullptr;
-    for (const EntryVersion* file : files) {
-      if (newest == nullptr || newest->path != file->path || newest->version <= file->version) {
-        newest = file;
-      } else if (file->is_original) {
-        snapshot_ids_.insert(file->file_id);
-      }
+                           !file.is_changed_by_no_purge_key && file.recovery_time_unix_ms == 0;
     }
   }
 
@@ -166,8 +144,8 @@ class TreeRecovery {
     for (const EntryVersion* file : unselected_files) {
       const auto copy = copy_times.find(file->path);
       if (copy != copy_times.end() && copy->second == file->modification_time_unix_ns) continue;
-      // A later snapshot has the change times and versions of the originals.
-      const bool is_missing = file->is_original &&
+      // A snapshot has the versions of its sources, and a recovered file can have a successor.
+      const bool is_missing = file->is_original && !file->is_recovered &&
                               recovery_time_unix_ms_ != kEarliestRecoveryTimeUnixMs &&
                               !std::ranges::binary_search(selected_versions, file->version);
       (is_missing ? result_.conflicts : result_.superseded_files)
@@ -302,7 +280,6 @@ class TreeRecovery {
   std::map<std::string, const EntryVersion*> directories_;
   std::vector<const EntryVersion*> removed_files_;
   std::vector<const EntryVersion*> restored_files_;
-  std::set<uint64_t> snapshot_ids_;
   std::set<uint64_t> unremoved_ids_;
   UndeleteTreeResult result_;
   absl::Status failure_;

@@ -148,6 +148,11 @@ Task<> ExpiryManager::MaintainNamespace() {
     }
     if (log_.GetRestoreState() == RestoreState::kFrozen) rollback_time_ = runtime_.GetTime();
     maintenance.set_trash_lifetime_ms(GetEffectiveLifetimeMs(settings_.trash_lifetime));
+    const bool is_lifetime_logged =
+        std::ranges::count(log_.GetClusterState().GetLoggedSettings().entries(), "trash.lifetime",
+                           &proto::LoggedSettings::Entry::key) != 0;
+    maintenance.set_file_trash_lifetime_ms(
+        is_lifetime_logged ? 0 : ToMilliseconds(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
     LogIndex replicated_index = log_.GetLog().GetAppliedIndex();
     for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {

@@ -84,6 +84,7 @@ const std::initializer_list<const char*> kLevel5FieldNames = {
     // One name for each line, in alphabetical order.
     "rackfs.proto.CommitStripe.further_stripes",
     "rackfs.proto.CommitStripe.release",
+    "rackfs.proto.MaintainNamespace.file_trash_lifetime_ms",
     "rackfs.proto.MutationRequest.mirror_run",
     "rackfs.proto.Remove.expected_version",
     "rackfs.proto.RemoveStripe.holds_members",

@@ -16,6 +16,16 @@
 
 namespace rackfs::metadata {
 
+// From feature level 5 on. Nobody confirms a shorter `trash.lifetime` in the configuration files,
+// so that applies only to later deletions.
+struct TrashLifetimes {
+  // The last proto::MaintainNamespace.file_trash_lifetime_ms.
+  uint64_t file_lifetime_ms = 0;
+  // The entries that were deleted up to this time stay for at least `earlier_lifetime_ms`.
+  int64_t shortening_unix_ms = 0;
+  uint64_t earlier_lifetime_ms = 0;
+};
+
 // The whole replicated state. Its members refer to each other, so it cannot be moved.
 struct Tables {
   // Returns a number above all earlier ones, even those that a restore of an older state has
@@ -51,6 +61,7 @@ struct Tables {
   uint64_t last_sequence = kInitialAdministratorKeyId;
   // The sequence of the last SetStorageClass, or zero.
   uint64_t storage_rule_version = 0;
+  TrashLifetimes trash_lifetimes;
 };
 
 }  // namespace rackfs::metadata

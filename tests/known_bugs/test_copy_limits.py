@@ -11,7 +11,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, wait_until
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
 from mounts import open_descriptor
 from s3_gateway import Gateway
 from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
@@ -93,20 +93,6 @@ def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp
     check_promise(path.exists(), "get deleted a file that was written since its listing")
 
 
-def test_shorter_lifetime_in_the_files_keeps_the_present_trash(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
-    cluster.write_file("/earlier", b"1")
-    cluster.run_command("rm", "/earlier")
-    cluster.stop_nodes()
-    cluster.start_nodes(settings={"trash.lifetime": "1ms"})
-
-    cluster.write_file("/later", b"2")
-    cluster.run_command("rm", "/later")
-    wait_until(lambda: cluster.get_report("trash", "list", "/later") == [])
-
-    check_promise(cluster.get_report("trash", "list") != [], "the earlier entry was purged")
-
-
 def test_recovery_restores_the_attributes_of_a_directory(add_team, tmp_path):
     recovery = Recovery(*add_team(), tmp_path)
     recovery.write_files(recovery.key, {"file": b"original"})
@@ -119,3 +105,19 @@ def test_recovery_restores_the_attributes_of_a_directory(add_team, tmp_path):
 
     attributes = recovery.owner.get_report("stat", recovery.root)["attributes"]
     check_promise(attributes == {"origin": "owner"}, f"the directory has {attributes}")
+
+
+def test_recovery_to_a_later_time_repeats_a_rename(add_team, tmp_path):
+    recovery = Recovery(*add_team(), tmp_path)
+    recovery.write_files(recovery.key, {"first/file": b"original"})
+    start_times = []
+    for change in ("mv", "./first", "./second"), ("rm", "-r", "./second"):
+        recovery.record_start_time()
+        start_times.append(recovery.start_time)
+        recovery.run_change(recovery.key, *change)
+
+    for recovery.start_time in start_times:
+        recovery.run_recovery()
+
+    files = recovery.read_files()
+    check_promise(files == {"second/file": b"original"}, f"the tree has {files}")

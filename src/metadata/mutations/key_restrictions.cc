@@ -6,6 +6,7 @@
 #include "common/status.h"
 #include "metadata/mutations/client_commands.h"
 #include "metadata/mutations/mutation.h"
+#include "metadata/namespace/recovery_times.h"
 #include "metadata/teams/key_path.h"
 
 namespace rackfs::metadata {
@@ -115,6 +116,7 @@ absl::Status Mutation::ExecuteWithCopy(const Request& request) {
   RETURN_IF_ERROR(tables_.teams.CheckQuota(team_id, {}, tables_.inodes[*slot].GetUsage()));
   const InodeSlot copy = tables_.copier.CopyInode(*slot, /*sequence=*/0);
   tables_.inodes.GetMutable(copy).parent = kRootSlot;
+  tables_.inodes.GetMutable(copy).change_time_unix_ns = GetArrivalTimeUnixNs(tables_.inodes, *slot);
   tree_.TrashInode(copy, GetInodePath(tables_, *slot), team_id);
   const absl::Status status = Execute(request);
   if (!status.ok()) tree_.ReleaseInode(copy);
@@ -126,7 +128,7 @@ absl::Status Mutation::RenameWithRecord(const proto::Rename& request) {
                                                                  proto::ACCESS_LEVEL_WRITE));
   if (!tables_.inodes[source.slot].IsDirectory()) return Rename(request);
   RETURN_IF_ERROR(tables_.teams.CheckQuota(source.team_id, {}, {.directory_count = 1}));
-  const int64_t change_time_unix_ns = tables_.inodes[source.slot].change_time_unix_ns;
+  const int64_t change_time_unix_ns = GetArrivalTimeUnixNs(tables_.inodes, source.slot);
   RETURN_IF_ERROR(Rename(request));
   std::string renamed_path = GetInodePath(tables_, source.slot);
   if (renamed_path == source.GetCanonicalPath()) return absl::OkStatus();

@@ -1,6 +1,9 @@
 #include "metadata/mutations/maintenance.h"
 
+#include <algorithm>
 #include <optional>
+#include <tuple>
+#include <utility>
 
 #include "metadata/metadata_limits.h"
 #include "metadata/namespace/file_tree.h"
@@ -10,18 +13,41 @@ namespace {
 
 std::optional<InodeSlot> FindExpiredInode(const Tables& tables, int64_t time_unix_ms,
                                           const proto::MaintainNamespace& command) {
-  const InodeIndexes& indexes = tables.inodes.GetIndexes();
-  for (const auto& [queue, lifetime_ms] :
-       {std::pair(&indexes.trash_expiry, command.trash_lifetime_ms()),
-        std::pair(&indexes.staging_expiry, command.staging_lifetime_ms())}) {
-    if (queue->empty()) continue;
-    const auto [start_unix_ms, slot] = *queue->begin();
+  const auto& trash = tables.inodes.GetIndexes().trash_expiry;
+  const auto& staging = tables.inodes.GetIndexes().staging_expiry;
+  const TrashLifetimes& lifetimes = tables.trash_lifetimes;
+  const auto later_trash = trash.upper_bound({lifetimes.shortening_unix_ms, ~InodeSlot{0}});
+  for (const auto& [entry, end, lifetime_ms] :
+       {std::tuple(trash.begin(), later_trash,
+                   std::max(command.trash_lifetime_ms(), lifetimes.earlier_lifetime_ms)),
+        std::tuple(later_trash, trash.end(), command.trash_lifetime_ms()),
+        std::tuple(staging.begin(), staging.end(), command.staging_lifetime_ms())}) {
+    if (entry == end) continue;
+    const auto [start_unix_ms, slot] = *entry;
     if (start_unix_ms <= time_unix_ms &&
         static_cast<uint64_t>(time_unix_ms - start_unix_ms) >= lifetime_ms) {
       return slot;
     }
   }
   return std::nullopt;
+}
+
+// The first lifetime matters only once the trash has an entry.
+bool HasNewFileLifetime(const Tables& tables, const proto::MaintainNamespace& command) {
+  const uint64_t lifetime_ms = tables.trash_lifetimes.file_lifetime_ms;
+  return tables.cluster.HasFeatureLevel(kFeatureLevel5) &&
+         command.file_trash_lifetime_ms() != lifetime_ms &&
+         (lifetime_ms != 0 || !tables.inodes.GetIndexes().trash_expiry.empty());
+}
+
+void RecordFileLifetime(Tables& tables, uint64_t lifetime_ms) {
+  TrashLifetimes& lifetimes = tables.trash_lifetimes;
+  const uint64_t previous_lifetime_ms = std::exchange(lifetimes.file_lifetime_ms, lifetime_ms);
+  const auto& trash = tables.inodes.GetIndexes().trash_expiry;
+  if (lifetime_ms == 0 || lifetime_ms >= previous_lifetime_ms || trash.empty()) return;
+  if (trash.begin()->first > lifetimes.shortening_unix_ms) lifetimes.earlier_lifetime_ms = 0;
+  lifetimes.earlier_lifetime_ms = std::max(lifetimes.earlier_lifetime_ms, previous_lifetime_ms);
+  lifetimes.shortening_unix_ms = trash.rbegin()->first;
 }
 
 // The acceptance of a restore cancels the deletions of the freeze, which would leak the replicas.
@@ -111,7 +137,7 @@ void AdvanceCopies(Tables& tables, const proto::MaintainNamespace& command) {
 bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
                       const proto::MaintainNamespace& command) {
   return tables.teams.FindExpiredKey(time_unix_ms).has_value() || GetGarbageCount(tables) > 0 ||
-         tables.copier.GetPendingSnapshotCount() > 0 ||
+         tables.copier.GetPendingSnapshotCount() > 0 || HasNewFileLifetime(tables, command) ||
          FindExpiredInode(tables, time_unix_ms, command).has_value() ||
          FindEndedBackupHold(tables, time_unix_ms, command).has_value() ||
          FindEndedMemberHold(tables, time_unix_ms, command).has_value();
@@ -119,6 +145,7 @@ bool NeedsMaintenance(const Tables& tables, int64_t time_unix_ms,
 
 void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
                        const proto::MaintainNamespace& command) {
+  RecordFileLifetime(tables, command.file_trash_lifetime_ms());
   FileTree tree(tables, time_unix_ms);
   for (int64_t count = 0; count < kExpiryBudget; ++count) {
     const std::optional<Principal> key = tables.teams.FindExpiredKey(time_unix_ms);

@@ -7,6 +7,7 @@
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
 #include "metadata/mutations/mutation.h"
+#include "metadata/namespace/recovery_times.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -234,9 +235,12 @@ absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
     return absl::NotFoundError(
         absl::StrFormat("file id %d is not in the trash", request.trash_id()));
   }
+  const LinkPeriod period =
+      SelectEarlierPeriod(tables_.inodes, source.slot, request.recovery_time_unix_ms());
   RETURN_IF_ERROR(RestoreInode(source.slot, source.team_id, request.destination()));
-  tables_.inodes.GetMutable(source.slot)
-      .SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
+  Inode& inode = tables_.inodes.GetMutable(source.slot);
+  inode.SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
+  inode.SetField(&RareInodeFields::earlier_period, period);
   return absl::OkStatus();
 }
 
@@ -361,7 +365,12 @@ absl::Status Mutation::CreateSnapshot(const proto::CreateSnapshot& request) {
   if (is_unscanned) RETURN_IF_ERROR(tables_.teams.CheckUnscannedBytes(source.team_id, size));
 
   const uint64_t sequence = tables_.IssueSequence();
-  const InodeSlot copy = tables_.copier.CopyInode(source.slot, sequence);
+  const InodeSlot copy = tables_.copier.CopyInode(source.slot, sequence, tree_.HasNoPurgeKey());
+  // The link can already copy entries, which inherit this time.
+  if (tables_.inodes[copy].IsDirectory() && tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
+    tables_.inodes.GetMutable(copy).GetDirectory().snapshot_time_unix_ns =
+        ToChangeTimeUnixNs(tables_.cluster.GetLatestTimeUnixMs());
+  }
   if (is_read_only) {
     LinkReadOnlyTree(
         copy, destination,

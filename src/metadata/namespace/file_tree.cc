@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "metadata/namespace/recovery_times.h"
 #include "metadata/namespace/replacement_time.h"
 
 namespace rackfs::metadata {
@@ -68,7 +69,7 @@ void FileTree::TrashInode(InodeSlot slot, std::string path, std::optional<TeamId
                            .path = std::move(path),
                            .renamed_path = std::move(renamed_path)};
   if (tables_.cluster.HasFeatureLevel(kFeatureLevel5)) {
-    detachment.previous_change_time_unix_ns = tables_.inodes[slot].change_time_unix_ns;
+    detachment.previous_change_time_unix_ns = GetArrivalTimeUnixNs(tables_.inodes, slot);
   }
   DetachInode(slot);
   Inode& inode = AdvanceChangeTime(slot);
@@ -93,6 +94,8 @@ Inode& FileTree::ModifyInode(InodeSlot slot) {
 Inode& FileTree::RecordChange(InodeSlot slot) {
   Inode& inode = AdvanceChangeTime(slot);
   inode.is_changed_by_no_purge_key = has_no_purge_key_ && !inode.IsDirectory();
+  if (inode.extras.GetFields().earlier_period != LinkPeriod())
+    inode.SetField(&RareInodeFields::earlier_period, {});
   return inode;
 }
 
@@ -100,12 +103,9 @@ Inode& FileTree::AdvanceChangeTime(InodeSlot slot) {
   Inode& inode = tables_.inodes.GetMutable(slot);
   if (!tables_.cluster.HasFeatureLevel(kFeatureLevel2)) return inode;
   // An incremental backup misses a change whose time is too early, so this is an upper bound.
-  constexpr int64_t kNanosecondsPerMs = 1'000'000;
   constexpr int64_t kMaxTime = std::numeric_limits<int64_t>::max();
-  const int64_t time_ms =
-      std::min(tables_.cluster.GetLatestTimeUnixMs() + 1, kMaxTime / kNanosecondsPerMs);
-  inode.change_time_unix_ns =
-      std::max(std::min(inode.change_time_unix_ns, kMaxTime - 1) + 1, time_ms * kNanosecondsPerMs);
+  inode.change_time_unix_ns = std::max(std::min(inode.change_time_unix_ns, kMaxTime - 1) + 1,
+                                       ToChangeTimeUnixNs(tables_.cluster.GetLatestTimeUnixMs()));
   return inode;
 }
 

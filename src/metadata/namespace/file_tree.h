@@ -25,6 +25,7 @@ class FileTree {
 
   // Attributes the following changes of files to a key with KeyOptions::forbids_purge.
   void SetNoPurgeKey() { has_no_purge_key_ = true; }
+  bool HasNoPurgeKey() const { return has_no_purge_key_; }
 
   // Return a detached inode, which the caller must link or stage.
   InodeSlot CreateFile(ExtentList extents = {});

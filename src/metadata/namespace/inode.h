@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -52,6 +53,8 @@ struct PendingCopy {
   InodeSlot source = 0;
   uint64_t sequence = 0;
   std::string cursor;
+  // From feature level 5 on. A key with KeyOptions::forbids_purge has requested the snapshot.
+  bool is_by_no_purge_key = false;
 };
 
 // The maximums over the relative paths below a directory, each with a leading "/".
@@ -70,6 +73,9 @@ struct DirectoryContent {
   PathBounds path_bounds;
   // When the directory was last linked together with entries, at feature level 3 or above.
   int64_t move_time_unix_ns = 0;
+  // From feature level 5 on, when a snapshot created the directory. Its entries have the change
+  // times of their sources.
+  int64_t snapshot_time_unix_ns = 0;
   std::shared_ptr<const PendingCopy> pending_copy;
 };
 
@@ -90,6 +96,12 @@ class DirectoryPointer {
  private:
   std::unique_ptr<DirectoryContent> content_;
 };
+
+// Returns the end of the millisecond `time_unix_ms`, which is an upper bound of a change in it.
+inline int64_t ToChangeTimeUnixNs(int64_t time_unix_ms) {
+  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+  return std::min(time_unix_ms + 1, INT64_MAX / kNanosecondsPerMs) * kNanosecondsPerMs;
+}
 
 // A file with one segment, a name of up to InodeName::kInlineBytes and no extras has no allocation.
 struct Inode {

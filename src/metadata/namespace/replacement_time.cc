@@ -1,7 +1,6 @@
 #include "metadata/namespace/replacement_time.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "common/path.h"
 #include "metadata/namespace/resolution.h"
@@ -9,11 +8,8 @@
 namespace rackfs::metadata {
 namespace {
 
-// The end of the millisecond, like a change time.
 int64_t GetDeletionTimeUnixNs(const Inode& inode) {
-  constexpr int64_t kNanosecondsPerMs = 1'000'000;
-  constexpr int64_t kMaxTimeMs = std::numeric_limits<int64_t>::max() / kNanosecondsPerMs;
-  return std::min(inode.GetDetachment()->time_unix_ms + 1, kMaxTimeMs) * kNanosecondsPerMs;
+  return ToChangeTimeUnixNs(inode.GetDetachment()->time_unix_ms);
 }
 
 }  // namespace

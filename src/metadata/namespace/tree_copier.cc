@@ -6,7 +6,7 @@
 
 namespace rackfs::metadata {
 
-InodeSlot TreeCopier::CopyInode(InodeSlot source, uint64_t sequence) {
+InodeSlot TreeCopier::CopyInode(InodeSlot source, uint64_t sequence, bool is_by_no_purge_key) {
   Inode copy = inodes_[source];
   copy.SetField(&RareInodeFields::retain_until_unix_ms, 0);
   copy.link_sequence = sequence;
@@ -14,10 +14,12 @@ InodeSlot TreeCopier::CopyInode(InodeSlot source, uint64_t sequence) {
     DirectoryContent& directory = copy.GetDirectory();
     directory.team_id = kAdministratorTeamId;
     if (directory.usage.GetEntryCount() > 0) {
-      directory.pending_copy = std::make_shared<PendingCopy>(source, sequence);
+      directory.pending_copy =
+          std::make_shared<PendingCopy>(source, sequence, "", is_by_no_purge_key);
     }
   } else {
     copy.GetFile().extents = extents_.CopyList(copy.GetFile().extents);
+    copy.is_changed_by_no_purge_key |= is_by_no_purge_key;
   }
   const InodeSlot slot = inodes_.AddInode(std::move(copy), cluster_.GetEpoch());
   if (inodes_[slot].IsIncomplete()) AddPendingCopy(slot);
@@ -110,13 +112,18 @@ void TreeCopier::AddPendingCopy(InodeSlot directory) {
 }
 
 void TreeCopier::CopyEntry(InodeSlot directory, InodeSlot entry) {
-  const uint64_t sequence = inodes_[directory].GetDirectory().pending_copy->sequence;
-  if (inodes_[entry].link_sequence >= sequence ||
+  const DirectoryContent& content = inodes_[directory].GetDirectory();
+  const PendingCopy& copy = *content.pending_copy;
+  if (inodes_[entry].link_sequence >= copy.sequence ||
       inodes_.GetEntries().FindChild(directory, inodes_[entry].GetName())) {
     return;
   }
-  const InodeSlot slot = CopyInode(entry, sequence);
-  inodes_.GetMutable(slot).parent = directory;
+  const int64_t snapshot_time_unix_ns = content.snapshot_time_unix_ns;
+  const InodeSlot slot = CopyInode(entry, copy.sequence, copy.is_by_no_purge_key);
+  Inode& inode = inodes_.GetMutable(slot);
+  inode.parent = directory;
+  inode.SetField(&RareInodeFields::earlier_period, {});
+  if (inode.IsDirectory()) inode.GetDirectory().snapshot_time_unix_ns = snapshot_time_unix_ns;
   inodes_.AttachInode(slot, InodeState::kLinked);
 }
 

@@ -26,8 +26,9 @@ class TreeCopier {
       : inodes_(inodes), extents_(extents), cluster_(cluster) {}
 
   // Returns a detached copy of `source` without retention locks. For a directory, it will have the
-  // entries that were linked before `sequence`, which identifies the snapshot.
-  InodeSlot CopyInode(InodeSlot source, uint64_t sequence);
+  // entries that were linked before `sequence`, which identifies the snapshot. The files of a
+  // snapshot that `is_by_no_purge_key` count as changed by such a key.
+  InodeSlot CopyInode(InodeSlot source, uint64_t sequence, bool is_by_no_purge_key = false);
 
   // Must precede every change of `slot` or of its entries. Copies the inode and its ancestors into
   // the snapshots that still need them.

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/status.h"
 #include "metadata/metadata_limits.h"
+#include "metadata/namespace/recovery_times.h"
 #include "metadata/namespace/replacement_time.h"
 #include "protocol/mirror_attribute_keys.h"
 
@@ -112,6 +113,7 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_modification_time_unix_ns(inode.modification_time_unix_ns);
   info.set_change_time_unix_ns(inode.change_time_unix_ns);
   info.set_ancestor_move_time_unix_ns(GetAncestorMoveTimeUnixNs(tables.inodes, slot));
+  info.set_snapshot_time_unix_ns(GetSnapshotTimeUnixNs(tables.inodes, slot));
   info.set_is_deleted(inode.state == InodeState::kTrashed &&
                       tables.cluster.HasFeatureLevel(kFeatureLevel2));
   if (inode.IsDirectory()) {
@@ -132,7 +134,10 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_version(file.version);
   info.set_rewrite_version(inode.GetRewriteVersion());
   info.set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
-  info.set_recovery_time_unix_ms(inode.extras.GetFields().recovery_time_unix_ms);
+  const RareInodeFields& fields = inode.extras.GetFields();
+  info.set_recovery_time_unix_ms(fields.recovery_time_unix_ms);
+  info.set_earlier_change_time_unix_ns(fields.earlier_period.change_time_unix_ns);
+  info.set_earlier_deletion_time_unix_ms(fields.earlier_period.deletion_time_unix_ms);
   info.set_retain_until_unix_ms(inode.GetRetainUntilUnixMs());
 }
 

@@ -47,7 +47,9 @@ class InodeDecoder {
     }
     RareInodeFields fields = {.retain_until_unix_ms = stored.retain_until_unix_ms(),
                               .rewrite_version = stored.file().rewrite_version(),
-                              .recovery_time_unix_ms = stored.file().recovery_time_unix_ms()};
+                              .recovery_time_unix_ms = stored.file().recovery_time_unix_ms(),
+                              .earlier_period = {stored.file().earlier_change_time_unix_ns(),
+                                                 stored.file().earlier_deletion_time_unix_ms()}};
     if (stored.has_detachment()) {
       ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
     }
@@ -108,10 +110,11 @@ class InodeDecoder {
         .team_id = stored.team_id(),
         .path_bounds = {static_cast<uint16_t>(stored.max_depth()),
                         static_cast<uint16_t>(stored.max_path_bytes())},
-        .move_time_unix_ns = stored.move_time_unix_ns()};
+        .move_time_unix_ns = stored.move_time_unix_ns(),
+        .snapshot_time_unix_ns = stored.snapshot_time_unix_ns()};
     if (stored.has_pending_copy()) {
-      directory.pending_copy =
-          std::make_shared<PendingCopy>(copy.source(), copy.sequence(), copy.cursor());
+      directory.pending_copy = std::make_shared<PendingCopy>(
+          copy.source(), copy.sequence(), copy.cursor(), copy.is_by_no_purge_key());
     }
     return directory;
   }

@@ -173,6 +173,8 @@ class Loader : public SnapshotLoader {
     header_ = header;
     tables_->last_sequence = header.last_sequence();
     tables_->storage_rule_version = header.storage_rule_version();
+    tables_->trash_lifetimes = {header.file_trash_lifetime_ms(), header.trash_shortening_unix_ms(),
+                                header.earlier_trash_lifetime_ms()};
     tables_->directory_history.SetStartVersion(header.last_sequence());
     tables_->delegation_groups.insert(header.delegation_groups().begin(),
                                       header.delegation_groups().end());

@@ -76,11 +76,13 @@ void EncodeDirectory(const DirectoryContent& directory, proto::StoredInode::Dire
   stored.set_max_depth(directory.path_bounds.max_depth);
   stored.set_max_path_bytes(directory.path_bounds.max_path_bytes);
   stored.set_move_time_unix_ns(directory.move_time_unix_ns);
+  stored.set_snapshot_time_unix_ns(directory.snapshot_time_unix_ns);
   if (directory.pending_copy) {
     proto::StoredInode::PendingCopy& copy = *stored.mutable_pending_copy();
     copy.set_source(directory.pending_copy->source);
     copy.set_sequence(directory.pending_copy->sequence);
     copy.set_cursor(directory.pending_copy->cursor);
+    copy.set_is_by_no_purge_key(directory.pending_copy->is_by_no_purge_key);
   }
 }
 
@@ -117,8 +119,12 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
     EncodeFile(inode.GetFile(), *stored.mutable_file());
     stored.mutable_file()->set_rewrite_version(inode.GetRewriteVersion());
     stored.mutable_file()->set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
-    stored.mutable_file()->set_recovery_time_unix_ms(
-        inode.extras.GetFields().recovery_time_unix_ms);
+    const RareInodeFields& fields = inode.extras.GetFields();
+    stored.mutable_file()->set_recovery_time_unix_ms(fields.recovery_time_unix_ms);
+    stored.mutable_file()->set_earlier_change_time_unix_ns(
+        fields.earlier_period.change_time_unix_ns);
+    stored.mutable_file()->set_earlier_deletion_time_unix_ms(
+        fields.earlier_period.deletion_time_unix_ms);
   }
 }
 
@@ -128,6 +134,7 @@ class Reader : public SnapshotReader {
       : feature_level_(tables.cluster.GetFeatureLevel()),
         last_sequence_(tables.last_sequence),
         storage_rule_version_(tables.storage_rule_version),
+        trash_lifetimes_(tables.trash_lifetimes),
         delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
         removals_(tables.removal_history.GetRemovals()),
         evicted_removal_version_(tables.removal_history.GetEvictedVersion()),
@@ -166,6 +173,9 @@ class Reader : public SnapshotReader {
     header.set_format_version(feature_level_);
     header.set_last_sequence(last_sequence_);
     header.set_storage_rule_version(storage_rule_version_);
+    header.set_file_trash_lifetime_ms(trash_lifetimes_.file_lifetime_ms);
+    header.set_trash_shortening_unix_ms(trash_lifetimes_.shortening_unix_ms);
+    header.set_earlier_trash_lifetime_ms(trash_lifetimes_.earlier_lifetime_ms);
     header.set_team_count(teams_.size);
     header.mutable_delegation_groups()->Add(delegation_groups_.begin(), delegation_groups_.end());
     for (const auto& [key, version] : removals_) {
@@ -215,6 +225,7 @@ class Reader : public SnapshotReader {
   FeatureLevel feature_level_;
   uint64_t last_sequence_;
   uint64_t storage_rule_version_;
+  TrashLifetimes trash_lifetimes_;
   std::vector<uint32_t> delegation_groups_;
   std::deque<RemovalHistory::Removal> removals_;
   uint64_t evicted_removal_version_;

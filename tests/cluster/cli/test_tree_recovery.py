@@ -113,6 +113,23 @@ def test_rotated_directories_return_to_their_paths(recovery):
             for index in range(3)] == [{"origin": "first"}, {}, {}]
 
 
+def test_recovery_to_an_earlier_time_undoes_the_earlier_rotation(recovery):
+    recovery.write_files(recovery.key,
+                         {f"daily.{index}/archive": b"%d" % index for index in (0, 1)})
+    states = []
+    for content in b"first", b"second":
+        recovery.record_start_time()
+        states.append((recovery.start_time, recovery.read_files()))
+        recovery.run_change(recovery.key, "rm", "-r", "./daily.1")
+        recovery.run_change(recovery.key, "mv", "-T", "./daily.0", "./daily.1")
+        recovery.write_files(recovery.key, {"daily.0/archive": content})
+
+    for recovery.start_time, expected_files in reversed(states):
+        for _ in range(2):
+            recovery.run_recovery()
+            assert recovery.read_files() == expected_files
+
+
 def test_only_renames_of_earlier_directories_are_undone(recovery):
     recovery.write_files(recovery.key, {"first/inner/file": b"original"})
     recovery.record_start_time()
@@ -225,6 +242,33 @@ def test_snapshot_of_the_key_does_not_count_as_an_original(recovery):
         assert recovery.read_files() == {"monday/file": b"monday", "tuesday/file": b"tuesday"}
 
 
+@pytest.mark.parametrize("creator", ["key", "owner"])
+def test_later_snapshot_does_not_replace_what_the_owner_has_written_to_it(recovery, creator):
+    names = "file", "inner/file", "appended"
+    recovery.write_files(recovery.owner, {f"monday/{name}": b"monday" for name in names})
+    recovery.record_start_time()
+    recovery.run_change(getattr(recovery, creator), "snapshot", "./monday", "./tuesday")
+    recovery.run_change(recovery.key, "append", "-", "./tuesday/appended")
+    recovery.write_files(recovery.owner, {f"tuesday/{name}": b"tuesday" for name in names})
+    expected_files = recovery.read_files()
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_files() == expected_files
+
+
+def test_earlier_snapshot_of_the_key_is_an_original(recovery):
+    recovery.write_files(recovery.owner, {"monday/inner/file": b"monday"})
+    recovery.run_change(recovery.key, "snapshot", "./monday", "./tuesday")
+    expected_files = recovery.read_files()
+    recovery.record_start_time()
+    recovery.write_files(recovery.owner, {"tuesday/inner/file": b"later"})
+
+    recovery.run_recovery()
+
+    assert recovery.read_files() == expected_files
+
+
 def test_recovery_into_another_directory_leaves_the_trash_as_it_is(recovery):
     originals = {"file": b"original", "empty": b""}
     recovery.write_files(recovery.key, originals)
@@ -296,6 +340,21 @@ def test_recovery_returns_to_a_time_that_was_tried_before(recovery):
         recovery.start_time = times[expected]
         recovery.run_recovery()
         assert recovery.read_files() == {"file": expected}
+
+
+def test_restored_version_is_an_original_only_for_the_time_in_which_it_existed(recovery):
+    states = []
+    for content in b"monday", b"tuesday":
+        recovery.write_files(recovery.owner, {"file": content})
+        for _ in range(2):
+            recovery.record_start_time()
+            states.append((recovery.start_time, content))
+    recovery.write_files(recovery.key, {"file": b"garbage"})
+
+    for index in 0, 2, 1, 3:
+        recovery.start_time, expected_content = states[index]
+        recovery.run_recovery()
+        assert recovery.read_files() == {"file": expected_content}
 
 
 def test_recovery_can_be_repeated_with_an_earlier_time(recovery):
