@@ -16,6 +16,15 @@ namespace {
 constexpr size_t kTlsRecordBytes = SSL3_RT_MAX_PACKET_SIZE;
 constexpr size_t kMaxWakeupThresholdBytes = 256 * kKiB;
 
+// A write that finds new loss adds this score and any other subtracts one, so the limit needs loss
+// in more than one of nine writes. A single overflow of a queue does not reach it.
+constexpr int kLossScore = 8;
+constexpr int kMaxLossScore = 3 * kLossScore;
+constexpr size_t kMinBulkWriteBytes = 4 * kKiB;
+// TCP_RTO_MIN_US of Linux 6.15, which the headers of Debian 12 lack. The default is 200 ms.
+constexpr int kTcpRtoMinUs = 45;
+constexpr Duration kLossyMinTimeout = 20ms;
+
 class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> {
  public:
   TcpStream(StreamWorkers& workers, std::shared_ptr<Socket> socket,
@@ -52,6 +61,9 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   Task<absl::Status> Write(std::vector<Buffer> parts) override {
     const std::shared_ptr<TcpStream> self = shared_from_this();
     const auto cursor = std::make_shared<BufferCursor>(std::move(parts));
+    if (is_accepted_ && is_assured_ && cursor->GetRemainingBytes() >= kMinBulkWriteBytes) {
+      AdaptToLoss();
+    }
     while (true) {
       CO_RETURN_IF_ERROR(socket_->CheckOpen());
       auto send = [transport = transport_, cursor] { return transport->SendBytes(*cursor); };
@@ -109,6 +121,22 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   // Whether this is a server's end of a client's stream. Consensus must not queue behind those.
   bool IsClientStream() const { return is_accepted_ && !is_assured_; }
 
+  // CUBIC answers steady loss with a window so small that only timeouts recover it. The replies of
+  // an assured stream are paced by their requester, who is charged for each retransmission, so they
+  // need not yield. An option that the kernel lacks or denies is omitted.
+  void AdaptToLoss() {
+    if (loss_score_ > kMaxLossScore || !socket_->CheckOpen().ok()) return;
+    const uint64_t lost_count = GetTransportState().lost_segment_count;
+    const bool has_new_loss = lost_count > std::exchange(lost_segment_count_, lost_count);
+    loss_score_ = has_new_loss ? loss_score_ + kLossScore : std::max(loss_score_ - 1, 0);
+    if (loss_score_ <= kMaxLossScore) return;
+    constexpr std::string_view kAlgorithm = "bbr";
+    setsockopt(socket_->GetHandle(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(),
+               kAlgorithm.size());
+    socket_->SetOption(IPPROTO_TCP, kTcpRtoMinUs, kLossyMinTimeout / 1us);
+    socket_->SetOption(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  }
+
   // Keeps each packet of a large read from waking the loop.
   void SetWakeupThreshold(size_t missing_bytes) {
     const size_t threshold_bytes =
@@ -131,6 +159,8 @@ class TcpStream : public Stream, public std::enable_shared_from_this<TcpStream> 
   // The last transfer emptied the socket, so another would only return EAGAIN.
   bool is_input_drained_ = false;
   bool is_assured_ = false;
+  uint64_t lost_segment_count_ = 0;
+  int loss_score_ = 0;
 };
 
 }  // namespace
