@@ -17,6 +17,7 @@ namespace rackfs::scale {
 //   restart        gives every server a new boot id
 //   lose-replica   removes one replica from every disk
 //   cut-rack       silences the servers of the first rack
+//   cut-server     silences the first server
 //   take-copies    also reports and forgets the completed copies
 absl::Status RunChunkserverFleet(const SyntheticLayout& layout, const NodeSetup& master,
                                  const std::string& inventory_path, uint64_t shard_index,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "chunkserver/parity/stripe_reader.h"
 #include "chunkserver/repair/replica_assembler.h"
@@ -125,11 +126,32 @@ class StripeComputation {
   absl::Status status_;
 };
 
+// Trusts the stored checksums, because the leader verifies all parity before it counts.
+Task<absl::StatusOr<proto::ComputeStripeResponse>> ReportStoredParity(
+    ServedDisk& disk, const proto::StripeLayout& layout) {
+  proto::ComputeStripeResponse response;
+  for (const auto& member : layout.members() | std::views::drop(CountDataMembers(layout))) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<ReplicaFile> replica,
+                        co_await disk.store.GetReplica(member.chunk().chunk_id()));
+    proto::ChunkSummary& parity = *response.add_stored_parities();
+    parity.set_chunk_id(replica->chunk_id);
+    while (parity.length() < replica->length) {
+      const std::optional<Block> block = replica->index.FindBlock(parity.length());
+      if (!block || block->chunk_offset != parity.length()) break;
+      parity.set_crc32c(CombineCrc32c(parity.crc32c(), block->crc32c, block->length));
+      parity.set_length(block->GetChunkEnd());
+    }
+  }
+  co_return response;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::ComputeStripeResponse>> ComputeStripeRange(
     ServerContext& server, ServedDisk& disk, const proto::ComputeStripeRequest& request,
     TimePoint deadline) {
+  if (request.reports_stored_parity())
+    co_return co_await ReportStoredParity(disk, request.stripe());
   if (request.bytes_per_second() == 0)
     co_return absl::InvalidArgumentError("bytes_per_second is zero");
   CO_RETURN_IF_ERROR(ValidateStripeLayout(request.stripe()));

@@ -149,7 +149,7 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
       GetTransferTimeout(max_bytes, request.pieces_size(), rate));
   // The destination may still be fetching at the reserved rate.
   if (!reply.ok()) co_await context_.Sleep(nominal_end_time - context_.GetTime());
-  term_.GetBudget().ReleaseRate(resources, rate);
+  term_.GetRateQueue().ReleaseRate(resources, rate);
   CO_RETURN_IF_ERROR(reply.status());
   if (const absl::Status error = DecodeError(reply->error()); !error.ok()) {
     const bool is_transient = absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error);

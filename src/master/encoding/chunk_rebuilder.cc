@@ -190,8 +190,12 @@ Task<bool> ChunkRebuilder::WaitForRate(Candidate candidate) {
   const absl::StatusOr<uint64_t> rate = co_await term_.GetRateQueue().ReserveRate(
       task->resources, std::bind_front(&ChunkRebuilder::GetRebuildFraction, this), /*max_share=*/1,
       candidate.is_urgent);
-  if (rate.ok()) StartTask(candidate, *std::move(task), *rate);
-  co_return rate.ok();
+  if (!rate.ok()) co_return false;
+  // The dispatcher releases the rate like that of any other task.
+  term_.GetRateQueue().ReleaseRate(task->resources, *rate);
+  term_.GetBudget().ReserveRate(task->resources, *rate);
+  StartTask(candidate, *std::move(task), *rate);
+  co_return true;
 }
 
 void ChunkRebuilder::StartTask(const Candidate& candidate, RepairTask task,

@@ -156,7 +156,7 @@ Task<bool> CopyReducer::VerifyReplica(ChunkId chunk_id, DiskIndex disk) {
   std::vector<ChunkId> chunk_ids = {chunk_id};
   const absl::StatusOr<OutcomesByChunk> outcomes =
       co_await term_.GetReplicaChecker().VerifyReplicas(disk, std::move(chunk_ids), *rate);
-  term_.GetBudget().ReleaseRate(resources, *rate);
+  term_.GetRateQueue().ReleaseRate(resources, *rate);
   co_return outcomes.ok() && outcomes->contains(chunk_id) &&
       outcomes->at(chunk_id) == proto::REPLICA_OUTCOME_OK;
 }

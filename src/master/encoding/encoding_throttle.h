@@ -1,19 +1,22 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "master/control/encoding_limits.h"
 #include "master/control/leader_term.h"
+#include "master/encoding/resource_loads.h"
 
 namespace rackfs {
 
 // New parity, and the holds of replaced stripes, may each take this part of the writable space.
 inline constexpr uint64_t kWritableSpaceDivisor = 8;
 
-// Decides which encoding jobs may transfer. All yield to repair. Under client load only the oldest
-// continue, but at their full rate, because slow streams would need many more seeks.
+// Decides which encoding jobs may transfer. Under client load only the oldest continue, but at
+// their full rate, because slow streams would need many more seeks.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it.
 class EncodingThrottle {
@@ -30,50 +33,67 @@ class EncodingThrottle {
   // True if `byte_count` and the parity of the running jobs fit into their share of the space.
   bool HasSpace(uint64_t byte_count) const;
 
-  // Has the encoder or verifier of each running job.
-  absl::btree_multiset<ServerIndex>& GetComputingServers() { return computing_servers_; }
+  // The encoders and verifiers of the running jobs, on their incoming links.
+  ResourceLoads& GetComputationLoads() { return computation_loads_; }
 
-  // The stripes that the running jobs have started.
+  // The members that the running jobs read or write.
+  ResourceLoads& GetMemberLoads() { return member_loads_; }
+
+  // The stripes that the running jobs have started or resumed.
   absl::btree_set<StripeId>& GetOwnedStripeIds() { return owned_stripe_ids_; }
 
-  // The number of streams that the running jobs read from or write to each disk.
-  absl::btree_map<DiskIndex, size_t>& GetStreamCounts() { return stream_counts_; }
+  // `bytes_per_second` is what the narrowest resource of a request allows.
+  void RecordFullRate(double bytes_per_second);
 
   // The part of its narrowest resource that one request may reserve. A request needs a rate on each
   // of its sources, so many slow ones leave less of the budget unused than a few fast ones.
   double GetRequestShare() const;
 
+  // The time that one request may take at the full rate.
+  Duration GetRequestDuration() const;
+
   // True if another job could transfer now. A quarter of the slots is only for the jobs that give
   // new chunks their first parity, so that those do not wait for long jobs to end.
   bool HasFreeSlot(bool is_for_new_chunks = false);
+
+  // True if another job would not slow down the running ones.
+  bool HasSpareRate();
+
+  // False while older jobs take all slots.
+  bool HasSlot(JobId job_id);
 
   // Returns the fraction of the background capacity that the job may use now.
   double GetRateFraction(JobId job_id);
 
  private:
+  static constexpr JobId kNoJobId = std::numeric_limits<JobId>::max();
+
   struct Job {
     uint64_t parity_bytes = 0;
     size_t input_count = 0;
   };
 
+  double CountActiveJobs() const;
   double GetPolicyFraction() const;
-  // Updates `job_limit_` unless it is recent.
-  void RefreshLimit();
+  // Updates `limits_` unless they are recent.
+  void RefreshLimits();
 
   LeaderTerm& term_;
   absl::btree_map<JobId, Job> jobs_;
   // The sums over `jobs_`.
   uint64_t pending_parity_bytes_ = 0;
   size_t input_count_ = 0;
-  absl::btree_multiset<ServerIndex> computing_servers_;
+  ResourceLoads computation_loads_;
+  ResourceLoads member_loads_;
   absl::btree_set<StripeId> owned_stripe_ids_;
-  absl::btree_map<DiskIndex, size_t> stream_counts_;
   JobId next_job_id_ = 0;
-  // The moving average of the share of the cluster's bandwidth that clients use.
-  double client_utilization_ = 0;
-  size_t server_count_ = 1;
-  size_t job_limit_ = 1;
-  TimePoint limit_expiry_ = TimePoint::min();
+  // This and all later jobs have no slot.
+  JobId first_paused_job_id_ = kNoJobId;
+  // Moving averages of the arguments of ComputeEncodingLimits().
+  double client_rate_ = 0;
+  double job_rate_ = 0;
+  EncodingLimits limits_;
+  TimePoint limits_expiry_ = TimePoint::min();
 };
 
 }  // namespace rackfs

@@ -6,9 +6,9 @@
 #include "master/encoding/cold_encoder.h"
 #include "master/encoding/copy_reducer.h"
 #include "master/encoding/copy_restorer.h"
-#include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_encoder.h"
 #include "master/encoding/stripe_reclaimer.h"
+#include "master/encoding/stripe_takeover.h"
 
 namespace rackfs {
 namespace {
@@ -18,8 +18,6 @@ constexpr Duration kTermPollInterval = 1s;
 Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
                const MasterSettings& settings) {
   LeaderContext& context = term->GetContext();
-  const absl::btree_set<StripeId> pending_ids =
-      context.GetState().GetStripes().GetPendingStripeIds();
   ChunkRebuilder rebuilder(*term);
   EncodingThrottle throttle(*term);
   StripeEncoder encoder(*term, settings, throttle);
@@ -28,8 +26,8 @@ Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
   CopyRestorer restorer(*term);
   TaskGroup tasks(context.runtime);
   tasks.Spawn(rebuilder.RebuildContinuously());
+  co_await TakeOverPendingStripes(*term, settings, throttle, tasks);
   tasks.Spawn(ReclaimStripes(*term, throttle.GetOwnedStripeIds(), settings));
-  for (const StripeId stripe_id : pending_ids) co_await RemovePendingStripe(context, stripe_id);
   tasks.Spawn(cold_encoder.RunPasses());
   tasks.Spawn(reducer.ReduceContinuously());
   tasks.Spawn(restorer.RestoreContinuously());

@@ -186,7 +186,7 @@ TEST_F(ParityTest, DoesNotCommitParityThatFinalDisksHaveDamaged) {
   ExpectFullRedundancy();
 }
 
-TEST_F(ParityTest, NewLeaderAbortsEncodingAndResumesRebuild) {
+TEST_F(ParityTest, NewLeaderResumesEncodingAndRebuild) {
   UseSlowLinks();
   StartCluster(32);
   ASSERT_TRUE(WaitForPendingStripe());
@@ -194,7 +194,7 @@ TEST_F(ParityTest, NewLeaderAbortsEncodingAndResumesRebuild) {
   GetWorld().RunFor(3s);
   CutPower({cluster_->FindLeader()});
   ASSERT_TRUE(WaitForParity());
-  EXPECT_EQ(GetState().GetStripes().FindStripe(stripe_id), nullptr);
+  EXPECT_NE(GetState().GetStripes().FindStripe(stripe_id), nullptr);
   EXPECT_TRUE(WaitForExactFiles(32));
 
   const ChunkId chunk_id = ListChunkIds().front();

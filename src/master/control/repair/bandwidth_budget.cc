@@ -7,6 +7,9 @@
 namespace rackfs {
 namespace {
 
+// Less is only an error of rounding.
+constexpr double kMinUsableFraction = 0.001;
+
 uint64_t GetWeightedRate(const Resource& resource, uint64_t bytes_per_second) {
   return (resource.weight * bytes_per_second + resource.weight_divisor - 1) /
          resource.weight_divisor;
@@ -21,28 +24,63 @@ double GetMinCapacity(const ResourceList& resources) {
 uint64_t RateLedger::GetAvailableRate(const ResourceList& resources, double fraction) const {
   uint64_t available_rate = std::numeric_limits<uint64_t>::max();
   for (const Resource& resource : resources) {
-    const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
-    const uint64_t reserved_rate =
-        resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
-    available_rate = std::min(available_rate, (limit - std::min(limit, reserved_rate)) *
-                                                  resource.weight_divisor / resource.weight);
+    available_rate = std::min(available_rate, GetFreeRate(resource, fraction));
   }
   return available_rate;
 }
 
+uint64_t RateLedger::GetFreeRate(const Resource& resource, double fraction) const {
+  const auto limit = static_cast<uint64_t>(fraction * static_cast<double>(resource.capacity));
+  const uint64_t reserved_rate =
+      resource.id < reserved_rates_.size() ? reserved_rates_[resource.id] : 0;
+  return (limit - std::min(limit, reserved_rate)) * resource.weight_divisor / resource.weight;
+}
+
 void RateLedger::ReserveRate(const ResourceList& resources, uint64_t bytes_per_second) {
   ++reservation_count_;
+  AddRate(resources, bytes_per_second);
+}
+
+void RateLedger::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
+  --reservation_count_;
+  SubtractRate(resources, bytes_per_second);
+}
+
+void RateLedger::AddRate(const ResourceList& resources, uint64_t bytes_per_second) {
   for (const Resource& resource : resources) {
     if (resource.id >= reserved_rates_.size()) reserved_rates_.resize(resource.id + 1);
     reserved_rates_[resource.id] += GetWeightedRate(resource, bytes_per_second);
   }
 }
 
-void RateLedger::ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second) {
-  --reservation_count_;
+void RateLedger::SubtractRate(const ResourceList& resources, uint64_t bytes_per_second) {
   for (const Resource& resource : resources) {
     reserved_rates_[resource.id] -= GetWeightedRate(resource, bytes_per_second);
   }
+}
+
+void RepairDemand::RecordCopy(const ResourceList& resources, double fraction) {
+  const auto copy_rate = static_cast<uint64_t>(fraction * GetMinCapacity(resources));
+  for (const Resource& resource : resources) {
+    if (resource.id >= entries_.size()) entries_.resize(resource.id + 1);
+    Entry& entry = entries_[resource.id];
+    if (entry.last_pass_number != pass_number_) entry = {.last_pass_number = pass_number_};
+    const double copy_fraction = static_cast<double>(GetWeightedRate(resource, copy_rate)) /
+                                 static_cast<double>(resource.capacity);
+    entry.usable_fraction = std::clamp(fraction - copy_fraction, 0.0, entry.usable_fraction);
+  }
+}
+
+double RepairDemand::GetUsableFraction(const Resource& resource) const {
+  if (resource.id >= entries_.size()) return 1;
+  const Entry& entry = entries_[resource.id];
+  return entry.last_pass_number + 1 >= pass_number_ ? entry.usable_fraction : 1;
+}
+
+bool RepairDemand::IsAnyExhausted(const ResourceList& resources) const {
+  return std::ranges::any_of(resources, [&](const Resource& resource) {
+    return GetUsableFraction(resource) < kMinUsableFraction;
+  });
 }
 
 ResourceList BandwidthBudget::ListResources(const DiskList& sources,

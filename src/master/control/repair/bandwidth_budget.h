@@ -33,16 +33,49 @@ class RateLedger {
  public:
   // The rate that is free on all `resources` if only `fraction` of each capacity may be used.
   uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
+  uint64_t GetFreeRate(const Resource& resource, double fraction) const;
 
   // May exceed the capacities, to account for tasks that are already running.
   void ReserveRate(const ResourceList& resources, uint64_t bytes_per_second);
   void ReleaseRate(const ResourceList& resources, uint64_t bytes_per_second);
+
+  // Like those, but the reservation count, which limits the number of repair tasks, is unchanged.
+  void AddRate(const ResourceList& resources, uint64_t bytes_per_second);
+  void SubtractRate(const ResourceList& resources, uint64_t bytes_per_second);
 
   size_t GetReservationCount() const { return reservation_count_; }
 
  private:
   std::vector<uint64_t> reserved_rates_;
   size_t reservation_count_ = 0;
+};
+
+// The resources for which repairs wait, according to the current and the previous scheduling pass.
+// Less urgent work leaves the rate of one more copy free on each, so that repair takes over a
+// resource as fast as that work releases it.
+class RepairDemand {
+ public:
+  void StartPass() { ++pass_number_; }
+
+  // A copy waits for `resources`, of whose capacities repair may use `fraction`.
+  void RecordCopy(const ResourceList& resources, double fraction);
+
+  // The fraction of the capacity up to which less urgent work may reserve `resource`. It is 1
+  // unless a repair waits for it.
+  double GetUsableFraction(const Resource& resource) const;
+
+  // True if repair needs all of one of `resources`.
+  bool IsAnyExhausted(const ResourceList& resources) const;
+
+ private:
+  struct Entry {
+    uint64_t last_pass_number = 0;
+    double usable_fraction = 1;
+  };
+
+  // Indexed by Resource::id.
+  std::vector<Entry> entries_;
+  uint64_t pass_number_ = 0;
 };
 
 // The resources of the cluster, and the rates that background tasks have reserved on them. Performs
@@ -80,6 +113,7 @@ class BandwidthBudget {
   // while it transfers.
   RateLedger& GetPlannedRates() { return planned_rates_; }
   RateLedger& GetActiveRates() { return active_rates_; }
+  RepairDemand& GetRepairDemand() { return repair_demand_; }
 
   // These apply to both ledgers, for a transfer that starts at once.
   uint64_t GetAvailableRate(const ResourceList& resources, double fraction) const;
@@ -96,6 +130,7 @@ class BandwidthBudget {
   const uint64_t bandwidth_factor_;
   RateLedger planned_rates_;
   RateLedger active_rates_;
+  RepairDemand repair_demand_;
 };
 
 }  // namespace rackfs

@@ -101,6 +101,7 @@ std::vector<RackIndex> RepairScheduler::StartPass(TimePoint now,
   now_ = now;
   rate_fractions_ = rate_fractions;
   queue_.ResumeGroups(now);
+  budget_.GetRepairDemand().StartPass();
   remaining_sources_.clear();
 
   remaining_seconds_ = 0;
@@ -240,6 +241,9 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   if (best.group != nullptr && best.group->request->priority < priority) return;
 
   ResourceList resources = budget_.ListOutgoingResources(source);
+  if (priority <= RepairPriority::kRepair) {
+    budget_.GetRepairDemand().RecordCopy(resources, GetRateFraction(priority));
+  }
   const double min_rate =
       GetMinCapacity(resources) * GetRateFraction(priority) * GetMinRateFraction();
   if (priority == RepairPriority::kTrim) resources.resize(1);
@@ -269,13 +273,27 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
 void RepairScheduler::ConsiderCopies(RepairGroup& group, DiskIndex source, Candidate& best) const {
   Candidate candidate = {.group = &group, .source = source, .max_capacity = FindMaxCapacity(group)};
   size_t unused_count = CountUnusedDestinations(group, source);
+  bool has_free_destination = false;
+  DiskList busy_destinations;
   for (const DiskIndex destination : group.candidate_destinations) {
     if (absl::c_linear_search(group.conflicting_destinations, destination)) continue;
     const bool is_used = absl::c_linear_search(group.used_destinations, destination);
     if (!is_used && unused_count == 0) continue;
     candidate.destination = destination;
     // A later candidate only replaces a busy one, so that separate repairs of a copyset agree.
-    if (ConsiderTask(candidate, best) && !is_used) --unused_count;
+    if (ConsiderTask(candidate, best)) {
+      has_free_destination = true;
+      if (!is_used) --unused_count;
+    } else {
+      busy_destinations.push_back(destination);
+    }
+  }
+  const RepairRequest& request = *group.request;
+  if (has_free_destination || request.priority > RepairPriority::kRepair) return;
+  for (const DiskIndex destination : busy_destinations) {
+    budget_.GetRepairDemand().RecordCopy(
+        ListTaskResources(budget_, request, GetTaskSources(request, source), destination),
+        GetRateFraction(request.priority));
   }
 }
 

@@ -55,6 +55,29 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST_F(RepairSchedulerTest, DemandsTheSourceAndTheBusyDestinationsOfAWaitingRepair) {
+  const RepairDemand& demand = budget_.GetRepairDemand();
+  const ResourceList encoder = budget_.ListIncomingResources(2);
+  const auto rate = static_cast<uint64_t>(GetMinCapacity(encoder));
+  budget_.GetPlannedRates().AddRate(encoder, rate);
+  queue_.PutChunk(1, kChunkBytes,
+                  {.sources = {0}, .kept_disks = {0, 1}, .preferred_destination = 2});
+  queue_.PutChunk(2, kChunkBytes,
+                  {.priority = RepairPriority::kDrain, .sources = {3}, .kept_disks = {0, 1, 2}});
+  ASSERT_THAT(RunPass(), SizeIs(1));
+  EXPECT_TRUE(demand.IsAnyExhausted(budget_.ListOutgoingResources(0)));
+  EXPECT_TRUE(demand.IsAnyExhausted(encoder));
+  EXPECT_GT(demand.GetUsableFraction(budget_.ListOutgoingResources(0).back()), 0.9);
+  EXPECT_FALSE(demand.IsAnyExhausted(budget_.ListOutgoingResources(3)));
+
+  budget_.GetPlannedRates().SubtractRate(encoder, rate);
+  ASSERT_THAT(RunPass(), SizeIs(1));
+  RunPass();
+  RunPass();
+  EXPECT_FALSE(demand.IsAnyExhausted(budget_.ListOutgoingResources(0)));
+  EXPECT_FALSE(demand.IsAnyExhausted(encoder));
+}
+
 TEST_F(RepairSchedulerTest, ServesAFailedDiskBeforeOtherLastReplicas) {
   for (const RackIndex rack : {0, 1}) {
     catalog_.PutDisk(1, {.rack = rack,
