@@ -23,13 +23,19 @@ struct Fleet {
   DurabilityModel::Options history;
   WriteModelOptions writes;
   double data_bytes = 0;
+  // Of independent chunks. It is the mean of the writes, which may have a peak.
+  double deleted_bytes_per_second = 0;
   // The ratio of the fleet's data to that of the history, whose repairs are that much shorter.
   double scale = 1;
 };
 
 Fleet MakeReferenceFleet() {
-  Fleet fleet = {.writes = {.write_bytes_per_second = 1.3e9, .open_chunk_count = 3000},
-                 .data_bytes = 40e15};
+  Fleet fleet = {.writes = {.write_bytes_per_second = 1.3e9,
+                            .open_chunk_count = 3000,
+                            .read_bytes_per_second = 140e9,
+                            .outage_rate = 1},
+                 .data_bytes = 40e15,
+                 .deleted_bytes_per_second = 1.3e9};
   fleet.history.has_parity = true;
   return fleet;
 }
@@ -39,6 +45,8 @@ Fleet MakeDenseFleet() {
   constexpr double kGrowth = 6.25;
   fleet.data_bytes *= kGrowth;
   fleet.writes.write_bytes_per_second *= kGrowth;
+  fleet.deleted_bytes_per_second *= kGrowth;
+  fleet.writes.read_bytes_per_second = 700e9;
   fleet.writes.open_chunk_count =
       std::lround(kGrowth * static_cast<double>(fleet.writes.open_chunk_count));
   fleet.scale = 50;
@@ -119,15 +127,17 @@ void PrintLossWithParity(const Fleet& fleet, const std::vector<History>& histori
                         fleet.history.power_cut_fraction};
   const auto chunk_bytes = static_cast<double>(fleet.writes.chunk_bytes);
   const double chunk_count = fleet.data_bytes / chunk_bytes;
-  const Duration chunk_lifetime =
-      FromSeconds(fleet.data_bytes / fleet.writes.write_bytes_per_second);
+  const Duration chunk_lifetime = FromSeconds(fleet.data_bytes / fleet.deleted_bytes_per_second);
   absl::btree_map<std::string, std::vector<double>> estimates;
   for (size_t index = 0; index < histories.size(); ++index) {
     WriteModelOptions options = fleet.writes;
     options.cluster = cluster;
     options.cluster.seed = index + 1;
+    const auto [vacant_fraction, replacement_rate] =
+        SimulateVacancy(kMaxStripeDataCount, chunk_lifetime, index + 1);
+    options.replaced_stripes_per_second = replacement_rate * chunk_count / kMaxStripeDataCount;
+    options.server_bytes = kReplicaCount * fleet.data_bytes / static_cast<double>(cut.server_count);
     const WriteModelResult writes = SimulateWrites(options);
-    const double vacant_fraction = SimulateVacancy(kMaxStripeDataCount, chunk_lifetime, index + 1);
     double stripe_loss = 0;
     double last_replica_loss = 0;
     for (const DurabilityModel::YearResult& year : histories[index]) {
@@ -142,6 +152,8 @@ void PrintLossWithParity(const Fleet& fleet, const std::vector<History>& histori
     }
     const double unprotected_loss = writes.exposed_set_count * cut.GetProbability(kReplicaCount);
     estimates["chunks_without_parity"].push_back(writes.unprotected_chunk_count);
+    estimates["encoded_new_bytes_per_second"].push_back(writes.new_member_rate);
+    estimates["encoded_old_bytes_per_second"].push_back(writes.replaced_member_rate);
     estimates["exposed_server_sets"].push_back(writes.exposed_set_count);
     estimates["loss_per_cut_without_parity"].push_back(unprotected_loss);
     estimates["loss_per_cut_with_parity"].push_back(stripe_loss);
@@ -179,6 +191,7 @@ int Run(int argc, char** argv) {
   size_t year_count = 5;
   uint64_t history_count = 3;
   int write_hours = 12;
+  int failover_minutes = 360;
   bool is_unequal = false;
   CLI::App app("Simulates years of failures of 12,000 servers in 400 racks that hold 40 PB");
   app.option_defaults()->always_capture_default();
@@ -190,6 +203,15 @@ int Run(int argc, char** argv) {
   app.add_flag("--active-copysets,!--no-active-copysets", fleet.writes.uses_active_copysets);
   app.add_option("--write-rate", fleet.writes.write_bytes_per_second, "Bytes per second")
       ->check(CLI::Range(1e7, 1e12));
+  app.add_option("--read-rate", fleet.writes.read_bytes_per_second, "Bytes per second")
+      ->check(CLI::Range(0.0, 1e13));
+  app.add_option("--deletion-rate", fleet.deleted_bytes_per_second, "Bytes per second")
+      ->check(CLI::Range(1e7, 1e12));
+  app.add_option("--outages", fleet.writes.outage_rate,
+                 "Per server and year, beyond the dead timeout")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--failover-minutes", failover_minutes, "The interval, or 0 for no failover")
+      ->check(CLI::Range(0, 100'000));
   app.add_option("--open-chunks", fleet.writes.open_chunk_count)->check(CLI::Range(1, 1'000'000));
   app.add_option("--write-hours", write_hours, "The risk is the mean over their second half")
       ->check(CLI::Range(1, 1000));
@@ -213,6 +235,7 @@ int Run(int argc, char** argv) {
     for (size_t rack = 0; rack < rack_sizes.size(); ++rack) rack_sizes[rack] = 10 + rack % 5 * 10;
   }
   fleet.writes.duration = write_hours * 1h;
+  fleet.writes.failover_interval = failover_minutes * 1min;
   const double parity_fraction =
       options.has_parity ? 1.0 * kStripeParityCount / kMaxStripeDataCount : 0;
   options.sample_count = std::lround(fleet.data_bytes * (1 + parity_fraction) / fleet.scale /

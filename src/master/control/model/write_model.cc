@@ -9,6 +9,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "master/control/model/encoding_model.h"
 #include "master/control/placement/active_copysets.h"
 #include "master/control/placement/stripe_planner.h"
 #include "master/control/placement/stripe_vacancy.h"
@@ -16,12 +17,9 @@
 namespace rackfs {
 namespace {
 
-// These follow the StripeEncoder with the default parity.interval, and its EncodingThrottle under
-// a high client load.
+// These follow the StripeEncoder with the default parity.interval.
 constexpr Duration kPassInterval = 30s;
 constexpr int kPassesPerCompletePass = 10;
-constexpr size_t kServersPerJob = 16;
-constexpr size_t kMaxJobCount = 1024;
 
 class WriteModel {
  public:
@@ -31,6 +29,7 @@ class WriteModel {
         catalog_(cluster_.GetCatalog()),
         copysets_(catalog_, cluster_.GetPlacement()),
         shape_(SpreadCapacity(catalog_).ChooseShape().value()),
+        encoding_(options_, catalog_),
         random_(~options.cluster.seed) {}
 
   WriteModelResult Run() && {
@@ -43,19 +42,25 @@ class WriteModel {
         cluster_.GetPlacement().SetUnprotectedChunkCount(unprotected_count_);
       }
       WriteUntil(now_ + kPassInterval);
-      FinishJobs();
+      for (const StripePlan& plan : encoding_.AdvanceTime(now_)) FinishJob(plan);
       StartJobs(/*is_complete_pass=*/pass % kPassesPerCompletePass == 0);
+      encoding_.StartReplacements();
       if (now_.time_since_epoch() < options_.duration / 2) {
-        stripe_count_ = encoded_count_ = 0;
+        stripe_count_ = encoded_count_ = replaced_count_ = 0;
         continue;
       }
       ++sample_count;
       sums.unprotected_chunk_count += static_cast<double>(unprotected_count_);
       sums.exposed_set_count += static_cast<double>(unprotected_counts_.size());
     }
-    return {sums.unprotected_chunk_count / sample_count, sums.exposed_set_count / sample_count,
-            static_cast<double>(kStripeParityCount * stripe_count_) /
-                static_cast<double>(encoded_count_)};
+    const double member_rate =
+        static_cast<double>(options_.chunk_bytes) / (sample_count * ToSeconds(kPassInterval));
+    return {
+        sums.unprotected_chunk_count / sample_count, sums.exposed_set_count / sample_count,
+        static_cast<double>(kStripeParityCount * stripe_count_) /
+            static_cast<double>(encoded_count_),
+        static_cast<double>(encoded_count_) * member_rate,
+        static_cast<double>(replaced_count_ * EncodingModel::kReplacedMemberCount) * member_rate};
   }
 
  private:
@@ -90,24 +95,23 @@ class WriteModel {
     }
   }
 
-  void FinishJobs() {
-    while (!jobs_.empty() && jobs_.begin()->first <= now_) {
-      const StripePlan plan = std::move(jobs_.extract(jobs_.begin()).mapped());
-      for (const StripePlan::Member& member : plan.members) {
-        if (--unprotected_counts_[member.servers] == 0) unprotected_counts_.erase(member.servers);
-      }
-      unprotected_count_ -= plan.members.size();
-      encoded_count_ += plan.members.size();
-      ++stripe_count_;
+  void FinishJob(const StripePlan& plan) {
+    if (plan.members.empty()) {
+      ++replaced_count_;
+      return;
     }
+    for (const StripePlan::Member& member : plan.members) {
+      if (--unprotected_counts_[member.servers] == 0) unprotected_counts_.erase(member.servers);
+    }
+    unprotected_count_ -= plan.members.size();
+    encoded_count_ += plan.members.size();
+    ++stripe_count_;
   }
 
   void StartJobs(bool is_complete_pass) {
-    const size_t server_count = catalog_.GetDiskCount() / options_.cluster.disks_per_server;
-    const size_t job_limit = std::clamp<size_t>(server_count / kServersPerJob, 1, kMaxJobCount);
     StripePlanner planner(shape_);
     for (auto chunk = waiting_chunks_.begin();
-         chunk != waiting_chunks_.end() && jobs_.size() < job_limit;) {
+         chunk != waiting_chunks_.end() && encoding_.HasFreeSlot();) {
       const ChunkId chunk_id = chunk->first;
       if (auto plan = planner.AddPlan({.members = {{chunk_id, options_.chunk_bytes, chunk->second}},
                                        .is_required = true})) {
@@ -117,25 +121,13 @@ class WriteModel {
     }
     if (!is_complete_pass) return;
     for (StripePlan& plan : planner.TakeRemainingPlans()) {
-      if (jobs_.size() < job_limit) StartJob(std::move(plan));
+      if (encoding_.HasFreeSlot()) StartJob(std::move(plan));
     }
   }
 
-  // One server reads the members and copies the parity to its disks. Another then reads them again.
   void StartJob(StripePlan plan) {
     for (const StripePlan::Member& member : plan.members) waiting_chunks_.erase(member.chunk_id);
-    const BandwidthSettings& bandwidths = options_.cluster.bandwidths;
-    const double link_rate =
-        BandwidthBudget::kLinkFraction * static_cast<double>(bandwidths.host_bandwidth);
-    const double disk_rate =
-        BandwidthBudget::kDiskFraction * static_cast<double>(bandwidths.disk_bandwidth);
-    const auto chunk_bytes = static_cast<double>(options_.chunk_bytes);
-    const double read_seconds =
-        std::max(static_cast<double>(plan.members.size()) * chunk_bytes / link_rate,
-                 kStripeParityCount * chunk_bytes / disk_rate);
-    const double copy_seconds =
-        (kStripeParityCount * kReplicaCount - 1) * chunk_bytes / std::min(link_rate, disk_rate);
-    jobs_.emplace(now_ + FromSeconds(2 * read_seconds + copy_seconds), std::move(plan));
+    encoding_.StartJob(std::move(plan));
   }
 
   const WriteModelOptions options_;
@@ -143,18 +135,19 @@ class WriteModel {
   DiskCatalog& catalog_;
   ActiveCopysets copysets_;
   const StripeShape shape_;
+  EncodingModel encoding_;
   std::mt19937_64 random_;
   TimePoint now_;
   TimePoint allocation_time_;
   ChunkId next_chunk_id_ = 1;
-  // These two are ordered by their end.
+  // Ordered by their end.
   std::multimap<TimePoint, PlacementPolicy::Placement> open_chunks_;
-  std::multimap<TimePoint, StripePlan> jobs_;
   absl::btree_map<ChunkId, ServerSet> waiting_chunks_;
   absl::flat_hash_map<ServerSet, size_t> unprotected_counts_;
   size_t unprotected_count_ = 0;
   size_t encoded_count_ = 0;
   size_t stripe_count_ = 0;
+  size_t replaced_count_ = 0;
 };
 
 }  // namespace
@@ -163,7 +156,7 @@ WriteModelResult SimulateWrites(const WriteModelOptions& options) {
   return WriteModel(options).Run();
 }
 
-double SimulateVacancy(size_t data_count, Duration chunk_lifetime, uint64_t seed) {
+VacancyResult SimulateVacancy(size_t data_count, Duration chunk_lifetime, uint64_t seed) {
   constexpr int kStepCount = 1'000'000;
   // Short against both the time between two deletions and the age limit.
   const Duration step = std::min<Duration>(chunk_lifetime / (100 * data_count), 12h);
@@ -171,6 +164,7 @@ double SimulateVacancy(size_t data_count, Duration chunk_lifetime, uint64_t seed
   size_t vacant_count = 0;
   Duration vacancy_age{};
   double vacant_sum = 0;
+  double replacement_count = 0;
   for (int count = 0; count < kStepCount; ++count) {
     if (vacant_count > 0) vacancy_age += step;
     vacant_count += std::binomial_distribution<size_t>(
@@ -178,10 +172,12 @@ double SimulateVacancy(size_t data_count, Duration chunk_lifetime, uint64_t seed
     if (IsReplacementDue(data_count, vacant_count, vacancy_age)) {
       vacant_count = 0;
       vacancy_age = {};
+      ++replacement_count;
     }
     vacant_sum += static_cast<double>(vacant_count);
   }
-  return vacant_sum / kStepCount / static_cast<double>(data_count);
+  return {vacant_sum / kStepCount / static_cast<double>(data_count),
+          replacement_count / kStepCount / ToSeconds(step)};
 }
 
 }  // namespace rackfs

@@ -23,7 +23,8 @@ TEST(WriteModelTest, ActiveCopysetsKeepTheRiskOfNewChunksBelowATenthOfAPercent) 
 }
 
 TEST(WriteModelTest, StripeThatIsReplacedAtItsFourthVacancyHasOneAndAHalfOnAverage) {
-  EXPECT_NEAR(SimulateVacancy(64, 24h, 1), 1.5 / 64, 0.001);
+  EXPECT_NEAR(SimulateVacancy(64, 24h, 1).vacant_fraction, 1.5 / 64, 0.001);
+  EXPECT_NEAR(SimulateVacancy(64, 24h, 1).replacements_per_second * ToSeconds(24h), 15.6, 0.5);
 }
 
 }  // namespace
