@@ -92,8 +92,9 @@ Task<> RedundancyTracker::AssessContinuously() {
         co_await context_.EndStep();
         continue;
       }
-      Task<bool> pause = HasUrgentWork() ? context_.EndSlice() : context_.Sleep(kDeferredWalkPause);
-      co_await pause;
+      if (!HasUrgentWork()) co_await context_.Sleep(kDeferredWalkPause);
+      // Without this, the steps of a deferred walk would precede all other background tasks.
+      co_await context_.EndSlice();
       continue;
     }
     const TimePoint timer = backoffs_.GetNextEndTime();
