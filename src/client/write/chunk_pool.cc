@@ -16,6 +16,9 @@ constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
 
 // An older chunk may have been sealed for idleness, and its placement is based on stale load.
 constexpr Duration kMaxIdleTime = 20s;
+// A chunk without data costs nothing to replace.
+constexpr Duration kMaxEmptyIdleTime = 5s;
+constexpr Duration kIdleCheckInterval = 1s;
 constexpr size_t kMaxPooledChunkCount = 256;
 // Together with the pooled chunks, these leave room for active writers within the 4,096 open chunks
 // of a session and the 1,024 that the default quota.overhead_allowance covers.
@@ -66,8 +69,7 @@ Task<absl::StatusOr<std::shared_ptr<OpenChunk>>> ChunkPool::AcquireChunk(uint64_
                                  absl::UnavailableError("the masters do not allocate chunks"));
     }
     if (GetReason(allocation_status_) == ErrorReason::kQuotaExceeded) {
-      const absl::Status refusal = allocation_status_;
-      if (!co_await WaitForReturnedChunk(deadline)) co_return refusal;
+      CO_RETURN_IF_ERROR(co_await WaitForQuota(allocation_status_, deadline));
     } else if (!IsRetryable(allocation_status_) || context_.runtime.GetTime() >= deadline) {
       CO_RETURN_IF_ERROR(allocation_status_);
     }
@@ -96,11 +98,20 @@ void ChunkPool::AvoidStreamLane(const proto::AllocatedChunk& chunk, uint32_t lan
   avoided_lanes_[{chunk.replicas(0).address(), lane}] = now + kLaneAvoidanceTime;
 }
 
-Task<bool> ChunkPool::WaitForReturnedChunk(TimePoint deadline) {
-  if (!chunks_.empty()) co_return true;
-  if (leases_.size() <= idle_leases_.GetAcquiredCount()) co_return false;
-  co_return co_await lease_end_.Wait(
-      std::min(deadline, context_.runtime.GetTime() + kLeaseReturnTimeout));
+Task<absl::Status> ChunkPool::WaitForQuota(absl::Status refusal, TimePoint deadline) {
+  if (!chunks_.empty()) co_return absl::OkStatus();
+  const TimePoint now = context_.runtime.GetTime();
+  // The masters set the delay if the other clients of the team can free chunks as well.
+  if (const std::optional<Duration> delay = GetRetryDelay(refusal)) {
+    // An allocation at the deadline would time out without this cause.
+    if (now + 2 * *delay >= deadline) co_return MakeTimeoutError(context_.config.timeout, refusal);
+    co_await lease_end_.Wait(now + *delay);
+    co_return absl::OkStatus();
+  }
+  if (leases_.size() <= idle_leases_.GetAcquiredCount()) co_return refusal;
+  const bool has_lease_ended =
+      co_await lease_end_.Wait(std::min(deadline, now + kLeaseReturnTimeout));
+  co_return has_lease_ended ? absl::OkStatus() : refusal;
 }
 
 std::shared_ptr<ChunkWriter> ChunkPool::TakeChunk(uint64_t byte_count) {
@@ -133,6 +144,7 @@ void ChunkPool::ReturnChunk(std::shared_ptr<ChunkWriter> chunk) {
   if (chunk->GetPendingBytes() == 0 && chunk->CanAppend(1) &&
       chunks_.size() < kMaxPooledChunkCount) {
     chunks_.push_front(std::move(chunk));
+    StartIdleCheck();
   } else {
     ReleaseChunksOfSealingServer(*chunk);
     ReleaseChunk(*chunk);
@@ -154,6 +166,23 @@ void ChunkPool::ReleaseChunksOfSealingServer(const ChunkWriter& failed_chunk) {
     if (is_affected) ReleaseChunk(*chunk);
     return is_affected;
   });
+}
+
+void ChunkPool::StartIdleCheck() {
+  if (!std::exchange(is_checking_idle_chunks_, true)) context_.runtime.Spawn(ReleaseIdleChunks());
+}
+
+Task<> ChunkPool::ReleaseIdleChunks() {
+  while (!chunks_.empty()) {
+    co_await context_.runtime.Sleep(kIdleCheckInterval);
+    std::erase_if(chunks_, [&](const std::shared_ptr<ChunkWriter>& chunk) {
+      const bool is_idle = context_.runtime.GetTime() - chunk->GetProgressTime() >=
+                           (chunk->GetDurableLength() == 0 ? kMaxEmptyIdleTime : kMaxIdleTime);
+      if (is_idle) ReleaseChunk(*chunk);
+      return is_idle;
+    });
+  }
+  is_checking_idle_chunks_ = false;
 }
 
 void ChunkPool::StartAllocation(TimePoint deadline) {
@@ -199,6 +228,7 @@ Task<> ChunkPool::AllocateChunks(TimePoint deadline) {
           std::make_shared<ChunkWriter>(context_, std::move(chunk), allocation_time_));
     }
   }
+  StartIdleCheck();
   is_allocating_ = false;
   allocation_end_.NotifyAll();
 }

@@ -33,7 +33,8 @@ struct OpenChunk {
 };
 
 // The open chunks of the session that nobody is writing. It allocates them in batches, ahead of
-// demand, and seals those that have become unusable.
+// demand, and seals those that have become unusable or idle, because each counts against the quota
+// of the team.
 //
 // Thread ownership: belongs to the runtime. Lifetime: must outlive its leases.
 class ChunkPool {
@@ -63,10 +64,12 @@ class ChunkPool {
  private:
   friend struct OpenChunk;
 
-  // Returns false if the pool is empty and no active writer ends a lease in time.
-  Task<bool> WaitForReturnedChunk(TimePoint deadline);
+  // Follows the `refusal` of an allocation by the quota. Returns OK if another attempt may succeed.
+  Task<absl::Status> WaitForQuota(absl::Status refusal, TimePoint deadline);
   std::shared_ptr<ChunkWriter> TakeChunk(uint64_t byte_count);
   void ReturnChunk(std::shared_ptr<ChunkWriter> chunk);
+  void StartIdleCheck();
+  Task<> ReleaseIdleChunks();
   void StartAllocation(TimePoint deadline);
   Task<> AllocateChunks(TimePoint deadline);
   // False without write streams, and with so many chunks that they spread evenly anyway.
@@ -97,6 +100,7 @@ class ChunkPool {
   std::deque<std::shared_ptr<ChunkWriter>> chunks_;
   size_t waiter_count_ = 0;
   bool is_allocating_ = false;
+  bool is_checking_idle_chunks_ = false;
   absl::Status allocation_status_;
   TimePoint allocation_time_ = TimePoint::min();
   uint64_t batch_size_ = 1;

@@ -120,7 +120,8 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
                       co_await mutation_queue_.Acquire(context.team_id, cost, context.deadline));
   CO_RETURN_IF_ERROR(co_await AdmitMutation(context, mutation.session_id()));
   const TeamId caller = metadata::GetCaller(command);
-  if (mutation.has_allocate_chunks()) {
+  const bool is_allocation = mutation.has_allocate_chunks();
+  if (is_allocation) {
     CO_RETURN_IF_ERROR(ChoosePlacements(*mutation.mutable_allocate_chunks()));
     CO_RETURN_IF_ERROR(log_.GetState().LimitAllocation(caller, mutation));
   }
@@ -174,6 +175,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   if (changes_readability && result.ok()) {
     co_await delegations_.RecallUnreadableFiles(std::move(purged_scopes), permit);
   }
+  if (is_allocation) metadata::MarkAllocationRefusalTransient(*response);
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
     locator_.CompleteAllocation(chunk);
   if (response->has_access_key()) AddSecret(*response->mutable_access_key());

@@ -1,8 +1,10 @@
 #include "metadata/mutations/request_checks.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
+#include "common/error_proto.h"
 #include "common/status.h"
 #include "common/symlink.h"
 #include "metadata/metadata_limits.h"
@@ -18,6 +20,10 @@ using google::protobuf::FieldDescriptor;
 
 // No valid path, name or key is longer.
 constexpr size_t kMaxStringBytes = std::max<size_t>(kMaxStagingKeyBytes, kMaxAttributeBytes);
+
+// An allocation gets several chunks only if they leave this much room for other writers.
+constexpr int64_t kReservedChunksPerOpenChunk = 3;
+constexpr std::chrono::milliseconds kAllocationRetryDelay{250};
 
 // Ignores repeated strings, which no error quotes.
 absl::Status CheckStringLengths(const google::protobuf::Message& message) {
@@ -57,21 +63,38 @@ absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
 }
 
 absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::MutationRequest& request) {
+  if (tables.teams[caller].max_bytes == 0 || HasRecordedResult(tables, request)) {
+    return absl::OkStatus();
+  }
   const int64_t deleted_bytes = tables.cluster.GetDeletionLedger().GetTeamBytes(caller);
-  if (deleted_bytes == 0 || HasRecordedResult(tables, request)) return absl::OkStatus();
   ChunkOverhead overhead = tables.cluster.GetChunks().GetOverhead(caller);
   overhead.unreferenced_bytes += deleted_bytes;
-  const absl::StatusOr<int64_t> max_count =
+  const absl::StatusOr<int64_t> available_count =
       tables.teams.CountAllocatableChunks(caller, overhead, request.allocate_chunks());
-  if (!max_count.ok()) {
-    return AddContext(
-        max_count.status(),
-        absl::StrFormat("%d deleted bytes are charged until gc.deletion_delay has passed",
-                        deleted_bytes));
+  if (!available_count.ok()) {
+    absl::Status error = available_count.status();
+    if (deleted_bytes > 0) {
+      error = AddContext(
+          error, absl::StrFormat("%d deleted bytes are charged until gc.deletion_delay has passed",
+                                 deleted_bytes));
+    }
+    const bool is_mostly_open =
+        std::cmp_greater(overhead.open_chunk_count * request.allocate_chunks().chunk_bytes(),
+                         overhead.unreferenced_bytes);
+    return is_mostly_open ? WithRetryDelay(error, kAllocationRetryDelay) : error;
   }
+  // Clients ask for spare chunks, and all of them do so after a fault.
+  const int64_t max_count = std::max<int64_t>(
+      *available_count - kReservedChunksPerOpenChunk * overhead.open_chunk_count, 1);
   auto& placements = *request.mutable_allocate_chunks()->mutable_placements();
-  while (placements.size() > *max_count) placements.RemoveLast();
+  while (placements.size() > max_count) placements.RemoveLast();
   return absl::OkStatus();
+}
+
+void MarkAllocationRefusalTransient(proto::MutationResponse& response) {
+  const absl::Status error = DecodeError(response.error());
+  if (GetReason(error) != ErrorReason::kQuotaExceeded) return;
+  *response.mutable_error() = EncodeError(WithRetryDelay(error, kAllocationRetryDelay));
 }
 
 absl::Status CheckLoggable(const proto::MutationRequest& request) {

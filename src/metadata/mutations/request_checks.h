@@ -22,8 +22,13 @@ absl::Status CheckSourceNotSymlink(const Tables& tables, InodeSlot slot,
 absl::Status CheckLoggable(const proto::MutationRequest& request);
 
 // For the leader, before it logs the allocation `request`. Adds the chunks that await deletion to
-// the overhead of `caller`, and removes the placements that exceed its limit. Returns
-// ErrorReason::kQuotaExceeded if none would remain.
+// the overhead of `caller`, and keeps only one placement beyond a quarter of its limit. At the
+// limit it returns ErrorReason::kQuotaExceeded, with a retry delay if open chunks are most of the
+// overhead.
 absl::Status LimitAllocation(const Tables& tables, TeamId caller, proto::MutationRequest& request);
+
+// Adds a retry delay if the quota has refused an allocation that LimitAllocation() had accepted,
+// which concurrent allocations can cause.
+void MarkAllocationRefusalTransient(proto::MutationResponse& response);
 
 }  // namespace rackfs::metadata
