@@ -41,7 +41,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
-    "rack_loss_exhausts_quota_with_spare_chunks.py",
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",
     "recover_misjudges_uncommitted_entries.py",
