@@ -84,14 +84,13 @@ class Machine:
 
     profile: Profile
     bundle: Path
-    # Turns the index of a machine into its address with str.format().
-    address_format: str
+    addresses: list[str]
     index: int
     start_time: float
     state_directory: Path
 
     def get_address(self, machine_index: int) -> str:
-        return self.address_format.format(machine_index)
+        return self.addresses[machine_index]
 
     def get_program(self, name: str = "rackfs") -> str:
         return str(self.bundle / "bin" / name)

@@ -134,6 +134,8 @@ class FleetServer:
             recorder.start()
             self.inject_faults()
             recorder.join()
+        if self.role == "master":
+            self.result["master_log"] = self.nodes[0].directory.with_suffix(".log").read_text()
         return self.result
 
     def prepare_rack(self, cleanup: contextlib.ExitStack) -> None:

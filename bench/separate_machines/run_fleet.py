@@ -2,9 +2,8 @@
 """Shows where the time goes in a fleet whose machines are each a master, a whole rack or a client.
 
 1. Run `bundle` for each build, and copy the bundles and this repository to every machine.
-2. Start `run` as root on every machine, with the same start time, at least 30 s ahead. The machines
-   are numbered from 0: five masters, the racks, and the clients. Their clocks must be synchronized,
-   because each follows the timetable of the profile on its own, faults included.
+2. Start `run` as root on every machine, with the same start time, at least 30 s ahead. Their clocks
+   must be synchronized, because each follows the profile's timetable on its own, faults included.
 3. Run `report` on the output files of all machines.
 """
 
@@ -36,8 +35,9 @@ def run_machine(arguments: argparse.Namespace) -> None:
     bundle, profile = arguments.bundle.resolve(), load_profile(arguments.profile)
     activate_bundle(bundle)
     with tempfile.TemporaryDirectory(prefix="fleet", dir=arguments.state_directory) as directory:
-        machine = Machine(profile, bundle, arguments.address_format, arguments.index,
-                          arguments.start_time, Path(directory))
+        machine = Machine(profile, bundle, arguments.addresses,
+                          arguments.addresses.index(arguments.address), arguments.start_time,
+                          Path(directory))
         usage: list[Report] = []
         threading.Thread(target=sample_machine, args=(machine, usage), daemon=True).start()
         is_client = profile.get_role(machine.index)[0] == "client"
@@ -65,8 +65,9 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("profile", type=Path, help="a file like proportional.toml")
     run.add_argument("bundle", type=Path)
     run.add_argument("output", type=Path, help="the file for this machine's results")
-    run.add_argument("--index", type=int, required=True, help="of this machine")
-    run.add_argument("--address-format", required=True, help="such as machine{} or 10.0.0.1{:02}")
+    run.add_argument("--address", required=True, help="of this machine")
+    run.add_argument("--addresses", nargs="+", required=True,
+                     help="of the five masters, the racks and the clients, in this order")
     run.add_argument("--start-time", type=float, required=True, help="in Unix seconds")
     run.add_argument("--state-directory", default="/var/tmp", help="on the machine's disk")
     run.set_defaults(action=run_machine)
