@@ -94,7 +94,7 @@ void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_serv
       FromSeconds(kMiB / uplink_rate * static_cast<double>(estimate.host_share) / uplink_rate);
   server.client_traffic_limiter.UpdateLimits(estimate, view.is_repair_active);
 
-  admission_service.SampleUsage(estimate.guaranteed_rate);
+  admission_service.SampleUsage();
 
   cache_service.UpdateLimits(estimate.guaranteed_rate, view.is_repair_active);
 }
@@ -137,8 +137,10 @@ Chunkserver::Chunkserver(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKe
                          ChunkserverOptions options)
     : components_(std::make_unique<Components>(runtime, heartbeat_runtime, std::move(keys),
                                                std::move(options))) {
-  RegisterClientHandlers(components_->server, components_->cache_service, components_->rpc_server);
-  RegisterWriteHandlers(components_->server, components_->rpc_server);
+  RegisterClientHandlers(components_->server, components_->admission_service,
+                         components_->cache_service, components_->rpc_server);
+  RegisterWriteHandlers(components_->server, components_->admission_service,
+                        components_->rpc_server);
   RegisterLeaderHandlers(components_->server, components_->rpc_server);
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "client/client_context.h"
-#include "client/masters/attempt_set.h"
 #include "protocol/admission_methods.h"
 
 namespace rackfs {
@@ -25,26 +24,36 @@ constexpr Duration kCallTimeout = 5s;
 // The longest wait for the first answer, and from then on for the others.
 constexpr Duration kAnswerTimeout = 300ms;
 constexpr Duration kLateAnswerTimeout = 10ms;
+// On an overloaded link the answers are late too. Requests that passed for that reason would
+// lengthen its queue until no answer is in time. A client therefore waits longer for
+// kOverloadMemory after a refusal, and while an operation is older than kMinOverloadLatency.
+constexpr Duration kOverloadAnswerTimeout = 700ms;
+constexpr Duration kOverloadMemory = 10s;
+constexpr Duration kMinOverloadLatency = 2s;
+constexpr Duration kRetryDelay = 200ms;
 
 }  // namespace
 
 // One request on the disks of its replicas. Destruction releases it.
 class RequestAdmitter::Admission {
  public:
-  explicit Admission(RequestAdmitter& admitter)
-      : admitter_(admitter), request_id_(admitter.runtime_.GetRandomBelow(UINT64_MAX)) {}
+  Admission(RequestAdmitter& admitter, Duration call_timeout)
+      : admitter_(admitter),
+        call_timeout_(call_timeout),
+        request_id_(admitter.runtime_.GetRandomBelow(UINT64_MAX)) {}
   Admission(const Admission&) = delete;
   Admission& operator=(const Admission&) = delete;
   ~Admission() { ReleaseDisks(); }
 
   // The task does not keep the admission alive.
-  static Task<absl::Status> AddDisk(const std::shared_ptr<Admission>& self,
-                                    const proto::ReplicaLocation& replica) {
+  static Task<Answer> AddDisk(const std::shared_ptr<Admission>& self,
+                              const proto::ReplicaLocation& replica, uint64_t byte_count) {
     Target& target = self->targets_.emplace_back(Target{.address = replica.address()});
     target.request.set_disk_id(replica.disk_id());
     target.request.set_request_id(self->request_id_);
     target.request.set_is_write(self->admitter_.kind_ == Kind::kWrite);
-    return SendAdmission(self->admitter_, self, target);
+    target.request.set_byte_count(byte_count);
+    return SendAdmission(self->admitter_, self, target, self->call_timeout_);
   }
 
   void MarkRunning() { has_run_ = true; }
@@ -55,17 +64,19 @@ class RequestAdmitter::Admission {
     proto::AdmitRequestRequest request;
   };
 
-  static Task<absl::Status> SendAdmission(RequestAdmitter& admitter,
-                                          std::weak_ptr<Admission> admission, Target target) {
+  static Task<Answer> SendAdmission(RequestAdmitter& admitter, std::weak_ptr<Admission> admission,
+                                    Target target, Duration timeout) {
     const auto reply = co_await admitter.rpc_.Call(
         kAdmitRequestMethod, target.address, target.request,
-        {.deadline = admitter.runtime_.GetTime() + kAnswerTimeout, .lane = kControlLane});
+        {.deadline = admitter.runtime_.GetTime() + timeout, .lane = kControlLane});
+    if (IsOverloaded(reply.status())) admitter.refusal_time_ = admitter.runtime_.GetTime();
     // The wait for a failed replica is no backlog of the other two.
     if (const std::shared_ptr<Admission> self = admission.lock();
         self && !reply.ok() && !IsOverloaded(reply.status())) {
       self->ReleaseDisks();
     }
-    co_return reply.status();
+    CO_RETURN_IF_ERROR(reply.status());
+    co_return reply->header.has_spare_capacity();
   }
 
   static Task<> SendRelease(RequestAdmitter& admitter, Target target, bool has_run) {
@@ -86,6 +97,7 @@ class RequestAdmitter::Admission {
   }
 
   RequestAdmitter& admitter_;
+  const Duration call_timeout_;
   const uint64_t request_id_;
   std::vector<Target> targets_;
   bool has_run_ = false;
@@ -106,42 +118,86 @@ RequestAdmitter::Ticket RequestAdmitter::StartOperation() {
 
 bool RequestAdmitter::NeedsAdmission(uint64_t byte_count) const {
   const TimePoint now = runtime_.GetTime();
-  if (!may_refuse_ || burst_detector_.IsInBurst(now) ||
-      recent_announcements_.GetValue(now) > kMaxAnnouncementsPerSecond) {
-    return false;
-  }
-  if (refusal_time_ > now - kLatencyLifetime ||
-      (!start_times_.empty() && start_times_.front() < now - kMaxFastLatency)) {
-    return true;
-  }
+  if (!may_refuse_ || burst_detector_.IsInBurst(now)) return false;
+  if (refusal_time_ > now - kLatencyLifetime) return true;
+  if (ExceedsAnnouncementRate(now)) return false;
+  if (HasOperationOlderThan(now - kMaxFastLatency)) return true;
   return completion_time_ > now - kLatencyLifetime ? latency_ > kMaxFastLatency
                                                    : byte_count > kMaxSmallBytes;
 }
 
 Task<absl::StatusOr<RequestAdmitter::Ticket>> RequestAdmitter::AdmitRequest(
-    google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, TimePoint start_time) {
+    google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, uint64_t byte_count,
+    TimePoint start_time) {
+  const TimePoint now = runtime_.GetTime();
   // A refusal would be late, and after a failover many such requests arrive together.
-  if (runtime_.GetTime() - start_time > kMaxStartDelay) co_return nullptr;
-  recent_announcements_.AddAmount(runtime_.GetTime(), 1);
-  const auto admission = std::make_shared<Admission>(*this);
-  AttemptSet<absl::Status> answers(runtime_);
+  if (!HasRecentRefusal(now) && now - start_time > kMaxStartDelay) co_return nullptr;
+  if (ExceedsAnnouncementRate(now)) {
+    // The announced requests are a sample of all.
+    const auto announcement_count = static_cast<uint64_t>(recent_announcements_.GetValue(now));
+    if (static_cast<double>(runtime_.GetRandomBelow(announcement_count)) >=
+        recent_refusals_.GetValue(now)) {
+      co_return nullptr;
+    }
+    co_return MakeOverloadedError(
+        "the cluster is overloaded: its chunkservers refuse the requests of this client",
+        kRetryDelay);
+  }
+  recent_announcements_.AddAmount(now, 1);
+  const bool waits_for_all =
+      HasRecentRefusal(now) || HasOperationOlderThan(now - kMinOverloadLatency);
+  const auto admission =
+      std::make_shared<Admission>(*this, waits_for_all ? kCallTimeout : kAnswerTimeout);
+  AttemptSet<Answer> answers(runtime_);
   for (int index = 0; index < replicas.size(); ++index) {
     if (replicas[index].is_suspect()) continue;
-    answers.StartAttempt(index, Admission::AddDisk(admission, replicas[index]));
+    answers.StartAttempt(index, Admission::AddDisk(admission, replicas[index], byte_count));
   }
-  TimePoint deadline = kNoDeadline;
-  while (answers.GetPendingCount() > 0) {
-    const auto answer = co_await answers.WaitForCompletion(deadline);
-    if (!answer) break;
-    // The first operations of a burst started before it could be recognized.
-    if (IsOverloaded(answer->result) && !burst_detector_.IsInBurst(runtime_.GetTime())) {
-      refusal_time_ = runtime_.GetTime();
-      co_return answer->result;
-    }
-    deadline = std::min(deadline, runtime_.GetTime() + kLateAnswerTimeout);
+  const absl::Status status = co_await CollectAnswers(answers, waits_for_all);
+  // The first operations of a burst started before it could be recognized.
+  if (!status.ok() && !burst_detector_.IsInBurst(runtime_.GetTime())) {
+    recent_refusals_.AddAmount(runtime_.GetTime(), 1);
+    co_return status;
   }
   admission->MarkRunning();
   co_return admission;
+}
+
+bool RequestAdmitter::HasRecentRefusal(TimePoint now) const {
+  return refusal_time_ > now - kOverloadMemory;
+}
+
+bool RequestAdmitter::HasOperationOlderThan(TimePoint time) const {
+  return !start_times_.empty() && start_times_.front() < time;
+}
+
+bool RequestAdmitter::ExceedsAnnouncementRate(TimePoint now) const {
+  return recent_announcements_.GetValue(now) > kMaxAnnouncementsPerSecond;
+}
+
+Task<absl::Status> RequestAdmitter::CollectAnswers(AttemptSet<Answer>& answers,
+                                                   bool waits_for_all) {
+  TimePoint deadline = runtime_.GetTime() + kOverloadAnswerTimeout;
+  absl::Status refusal;
+  bool are_all_late = answers.GetPendingCount() > 0;
+  while (answers.GetPendingCount() > 0) {
+    const auto completion = co_await answers.WaitForCompletion(deadline);
+    if (!completion) break;
+    const Answer& answer = completion->result;
+    are_all_late = false;
+    if (IsOverloaded(answer.status())) refusal = answer.status();
+    // A write occupies every replica, whereas a read needs only one.
+    if (kind_ == Kind::kWrite && !refusal.ok()) break;
+    if (kind_ == Kind::kRead && answer.value_or(false)) co_return absl::OkStatus();
+    if (!waits_for_all || !refusal.ok()) {
+      deadline = std::min(deadline, runtime_.GetTime() + kLateAnswerTimeout);
+    }
+  }
+  if (!are_all_late || !HasRecentRefusal(runtime_.GetTime())) co_return refusal;
+  co_return MakeOverloadedError(
+      absl::StrFormat("the cluster is overloaded: no chunkserver answered: timeout_ms=%d",
+                      ToMilliseconds(kOverloadAnswerTimeout)),
+      kRetryDelay);
 }
 
 }  // namespace rackfs

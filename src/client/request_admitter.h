@@ -8,6 +8,7 @@
 
 #include "client/backlog_limiter.h"
 #include "client/burst_detector.h"
+#include "client/masters/attempt_set.h"
 #include "proto/common.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -38,15 +39,25 @@ class RequestAdmitter {
   bool NeedsAdmission(uint64_t byte_count) const;
 
   // Makes the request pending on the disks of `replicas`, or fails with ErrorReason::kOverloaded if
-  // one of them refuses it. A server that fails or answers late does not refuse.
-  // Nor is a request refused that has waited long for the masters since `start_time`.
+  // one of them refuses it and, for a read, none has spare capacity. Unless this client has been
+  // refused recently, a server that answers late does not refuse, nor is a request refused that has
+  // waited long for the masters since `start_time`.
   Task<absl::StatusOr<Ticket>> AdmitRequest(
-      google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, TimePoint start_time);
+      google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, uint64_t byte_count,
+      TimePoint start_time);
 
   void DisableRefusals() { may_refuse_ = false; }
 
  private:
   class Admission;
+  // True if the replica has spare capacity.
+  using Answer = absl::StatusOr<bool>;
+
+  bool HasRecentRefusal(TimePoint now) const;
+  bool HasOperationOlderThan(TimePoint time) const;
+  bool ExceedsAnnouncementRate(TimePoint now) const;
+  // Returns OK, or the refusal that decides.
+  Task<absl::Status> CollectAnswers(AttemptSet<Answer>& answers, bool waits_for_all);
 
   Runtime& runtime_;
   RpcClient& rpc_;
@@ -55,6 +66,7 @@ class RequestAdmitter {
   bool may_refuse_;
   BurstDetector burst_detector_;
   DecayingSum recent_announcements_;
+  DecayingSum recent_refusals_;
   // Of the pending operations, oldest first.
   std::list<TimePoint> start_times_;
   // Of the operation that ended last.

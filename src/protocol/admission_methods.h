@@ -7,8 +7,8 @@
 
 namespace rackfs {
 
-inline constexpr Method<proto::AdmitRequestRequest, google::protobuf::Empty> kAdmitRequestMethod{
-    350, "AdmitRequest", MethodAccess::kClientExempt};
+inline constexpr Method<proto::AdmitRequestRequest, proto::AdmitRequestResponse>
+    kAdmitRequestMethod{350, "AdmitRequest", MethodAccess::kClientExempt};
 inline constexpr Method<proto::ReleaseRequestRequest, google::protobuf::Empty>
     kReleaseRequestMethod{351, "ReleaseRequest", MethodAccess::kClientExempt};
 

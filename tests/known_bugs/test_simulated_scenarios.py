@@ -89,14 +89,6 @@ def test_reads_on_full_links_leave_a_silent_rack_within_five_seconds(measure_sce
         check_promise(seconds <= 5, f"a reader waited for {seconds} s in schedule {index}")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_admitted_requests_on_an_overloaded_link_take_under_two_seconds(measure_scenario):
-    """The worst of 24 seeds decides, so a change of the schedules does not alter the result."""
-    for seed in range(1, 25):
-        seconds = measure_scenario(f"OneLinkLimitsManyDisks/{seed}", "p99_seconds")
-        check_promise(seconds < 2, f"the p99 latency of seed {seed} is {seconds} s")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_readers_do_not_wait_for_a_slow_cache_server(measure_scenario):
     """Not strict, as it depends on the schedule. The scenario first passes with a normal link."""

@@ -70,8 +70,7 @@ class RequestAdmissionTest : public ControlTest {
     while (true) EXPECT_OK(co_await writer->Write(data));
   }
 
-  void ExpectOverloadIsRefused(double offered_factor, double capacity_bytes_per_second,
-                               double max_p99_seconds = 2) {
+  void ExpectOverloadIsRefused(double offered_factor, double capacity_bytes_per_second) {
     constexpr Duration kDuration = 30s;
     load_->OfferLoad(offered_factor * capacity_bytes_per_second, kDuration);
     std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
@@ -82,7 +81,7 @@ class RequestAdmissionTest : public ControlTest {
       return true;
     });
     EXPECT_GT(refusal_count, 0);
-    EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), max_p99_seconds);
+    EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), 2);
     EXPECT_GT(outcomes.size() * kRequestBytes / ToSeconds(kDuration), capacity_bytes_per_second);
     EXPECT_GT(std::ranges::count(outcomes, false, &RequestOutcome::is_read), outcomes.size() / 8);
   }
@@ -106,9 +105,7 @@ TEST_P(OverloadFactorTest, ExcessIsRefusedIfOneLinkLimitsManyDisks) {
   StartLoad();
   load_->OfferLoad(0.8 * kLinkCapacityBytesPerSecond, 10s);
   for (const RequestOutcome& outcome : load_->TakeOutcomes()) ASSERT_OK(outcome.status);
-  // Most seeds miss the target of 2 s at the factor 1.25. tests/known_bugs judges it, and this
-  // bound, just above the worst measured seed, detects a further regression.
-  ExpectOverloadIsRefused(GetParam(), kLinkCapacityBytesPerSecond, GetParam() < 2 ? 2.7 : 2);
+  ExpectOverloadIsRefused(GetParam(), kLinkCapacityBytesPerSecond);
 }
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2, 5));

@@ -9,7 +9,6 @@
 namespace rackfs {
 namespace {
 
-// A read is pending on all of its replicas, but occupies only one.
 constexpr RequestBacklog::Options kReadOptions = {.base_count = 8, .target_delay = 200ms};
 // A disk has few pending writes, so their number varies more.
 constexpr RequestBacklog::Options kWriteOptions = {
@@ -22,7 +21,7 @@ constexpr RequestBacklog::Options kServerReadOptions = {
 constexpr RequestBacklog::Options kServerWriteOptions = {
     .base_count = 4, .target_delay = 600ms, .first_refusal_factor = 1.75};
 
-// A new load may have as many of the largest frames pending as the link carries in this time.
+// A new load may have this much time of the link pending.
 constexpr Duration kInitialBacklogTime = 200ms;
 
 // A server whose timers are this late on average is short of CPU time.
@@ -33,25 +32,41 @@ constexpr int kTimerDelaySampleCount = 8;
 constexpr Duration kMinCongestedWait = 100ms;
 constexpr Duration kCongestionDuration = 1s;
 constexpr double kMinBusyLinkFraction = 0.4;
+constexpr double kMinBusyUplinkUtilization = 0.8;
+
+// The bytes that take about as much CPU time as the handling of a request.
+constexpr uint64_t kFixedCost = 16 * kKiB;
+
+// With this expected wait, a disk applies its limit without the allowance for stalls.
+constexpr Duration kMinLongWait = 750ms;
 
 constexpr Duration kRetryDelay = 200ms;
 
 RequestBacklog CreateServerBacklog(RequestBacklog::Options options, const ServerContext& server) {
-  options.min_first_refusal_limit = static_cast<double>(server.options.GetServerBandwidth()) *
-                                    ToSeconds(kInitialBacklogTime) / kMaxFrameBytes;
+  options.min_first_refusal_limit =
+      static_cast<double>(server.options.GetServerBandwidth()) * ToSeconds(kInitialBacklogTime);
   return RequestBacklog(options);
+}
+
+// Returns the bytes that `disk` could transfer instead of the fixed work of a request.
+uint64_t GetFixedDiskCost(ServedDisk& disk) {
+  const double seek_seconds = ToSeconds(disk.device.GetCostModel().GetSeekTime());
+  return kFixedCost + static_cast<uint64_t>(seek_seconds * static_cast<double>(disk.bandwidth));
 }
 
 }  // namespace
 
-bool AdmissionService::ResourceState::TryAdmitRequest(TimePoint now, TeamId team_id,
-                                                      const proto::AdmitRequestRequest& request) {
-  if (GetBacklog(request.is_write())
-          .TryAdmitRequest(now, team_id, request.request_id(),
-                           /*is_congested=*/now < congestion_end_time)) {
+bool AdmissionService::ResourceState::TryAdmitRequest(TimePoint now, bool is_write,
+                                                      const RequestBacklog::Request& request,
+                                                      uint64_t bandwidth, Duration expected_wait) {
+  if (GetBacklog(is_write).TryAdmitRequest(
+          now, request,
+          {.bandwidth = static_cast<double>(std::max<uint64_t>(bandwidth, 1)),
+           .is_congested = now < congestion_end_time,
+           .has_long_queue = expected_wait >= kMinLongWait})) {
     return true;
   }
-  GetBacklog(!request.is_write()).RecordOverload(now);
+  GetBacklog(!is_write).RecordOverload(now);
   return false;
 }
 
@@ -66,25 +81,55 @@ AdmissionService::AdmissionService(ServerContext& server, RpcServer& rpc_server)
                              std::bind_front(&AdmissionService::ReleaseRequest, this));
 }
 
-Task<AdmissionService::EmptyResult> AdmissionService::AdmitRequest(
+AdmissionService::ResourceState& AdmissionService::GetDiskState(DiskId disk_id) {
+  if (const auto entry = disks_.find(disk_id); entry != disks_.end()) return entry->second;
+  return disks_.try_emplace(disk_id, RequestBacklog(kReadOptions), RequestBacklog(kWriteOptions))
+      .first->second;
+}
+
+void AdmissionService::RecordTransfer(ServedDisk& disk, TeamId team_id, bool is_write,
+                                      uint64_t byte_count, bool has_fixed_cost) {
+  const auto record = [&](ResourceState& state, uint64_t fixed_cost) {
+    state.GetBacklog(is_write).RecordTransfer(server_.runtime.GetTime(), team_id,
+                                              byte_count + (has_fixed_cost ? fixed_cost : 0));
+  };
+  record(GetDiskState(disk.id), GetFixedDiskCost(disk));
+  if (server_.disks.size() > 1) record(server_state_, kFixedCost);
+}
+
+Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmissionService::AdmitRequest(
     RequestContext context, Message<proto::AdmitRequestRequest> request) {
   const proto::AdmitRequestRequest& header = request.header;
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server_.FindDisk(header.disk_id()));
   // Clients leave a stalled disk, so its backlog says nothing about the load.
   CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
-  ResourceState& state =
-      disks_.try_emplace(disk->id, RequestBacklog(kReadOptions), RequestBacklog(kWriteOptions))
-          .first->second;
+  ResourceState& state = GetDiskState(disk->id);
   const TimePoint now = server_.runtime.GetTime();
-  if (is_link_busy_ ||
-      disk->device.GetQueue().GetScheduler().GetExpectedWait(now) >= kMinCongestedWait) {
+  const Duration disk_wait = disk->device.GetQueue().GetScheduler().GetExpectedWait(now);
+  if (is_link_busy_ || disk_wait >= kMinCongestedWait) {
     state.congestion_end_time = now + kCongestionDuration;
   }
+  const uint64_t byte_count = header.byte_count() == 0
+                                  ? kMaxFrameBytes
+                                  : std::min(header.byte_count(), kMaxAtomicWriteBytes);
+  const auto try_admit = [&](ResourceState& resource, uint64_t fixed_cost, uint64_t bandwidth,
+                             Duration wait) {
+    // A read is pending on all of its replicas, but occupies only one.
+    const uint64_t cost = (byte_count + fixed_cost) / (header.is_write() ? 1 : kReplicaCount);
+    return resource.TryAdmitRequest(now, header.is_write(),
+                                    {context.team_id, header.request_id(), cost}, bandwidth, wait);
+  };
+  const uint64_t link_bandwidth = server_.bandwidth_estimator.GetEstimate().available_rate;
   // The client also releases a request that was refused.
   const bool has_server_capacity =
-      server_.disks.size() == 1 || server_state_.TryAdmitRequest(now, context.team_id, header);
-  if (has_server_capacity && state.TryAdmitRequest(now, context.team_id, header)) {
-    co_return Message<google::protobuf::Empty>();
+      server_.disks.size() == 1 ||
+      try_admit(server_state_, kFixedCost, link_bandwidth, /*wait=*/{});
+  if (has_server_capacity && try_admit(state, GetFixedDiskCost(*disk),
+                                       std::min(link_bandwidth, disk->bandwidth), disk_wait)) {
+    Message<proto::AdmitRequestResponse> reply;
+    reply.header.set_has_spare_capacity(
+        now >= std::max(state.congestion_end_time, server_state_.congestion_end_time));
+    co_return reply;
   }
   static prometheus::Counter& refusals = GetCounter(
       "rackfs_chunkserver_refused_requests_total",
@@ -110,15 +155,17 @@ Task<AdmissionService::EmptyResult> AdmissionService::ReleaseRequest(
   co_return Message<google::protobuf::Empty>();
 }
 
-void AdmissionService::SampleUsage(uint64_t bandwidth) {
+void AdmissionService::SampleUsage() {
   const TimePoint now = server_.runtime.GetTime();
   const Duration interval = now - std::exchange(link_sample_time_, now);
-  const double capacity_bytes = static_cast<double>(bandwidth) * ToSeconds(interval);
+  const BandwidthEstimate& estimate = server_.bandwidth_estimator.GetEstimate();
+  const double capacity_bytes = static_cast<double>(estimate.available_rate) * ToSeconds(interval);
   const std::array<uint64_t, 2> bytes = {server_.client_reads.GetBytes(),
                                          server_.client_writes.GetBytes()};
   const std::array<uint64_t, 2> previous_bytes = std::exchange(sampled_bytes_, bytes);
   const uint64_t byte_count = std::max(bytes[0] - previous_bytes[0], bytes[1] - previous_bytes[1]);
-  is_link_busy_ = static_cast<double>(byte_count) >= kMinBusyLinkFraction * capacity_bytes;
+  is_link_busy_ = static_cast<double>(byte_count) >= kMinBusyLinkFraction * capacity_bytes ||
+                  estimate.uplink_utilization >= kMinBusyUplinkUtilization;
 
   // The bound keeps one long pause, such as the start of the server, from counting.
   const Duration delay = std::min(interval - server_.options.settings.heartbeat_interval,

@@ -18,9 +18,13 @@ class AdmissionService {
  public:
   AdmissionService(ServerContext& server, RpcServer& rpc_server);
 
-  // Call after each heartbeat interval, with the lower of this server's shares of its link and of
-  // the rack's uplink.
-  void SampleUsage(uint64_t bandwidth);
+  // Call after each update of the server's bandwidth estimate.
+  void SampleUsage();
+
+  // Call for each frame or piece of a client that `disk` has transferred. `has_fixed_cost` is true
+  // for about one of each request.
+  void RecordTransfer(ServedDisk& disk, TeamId team_id, bool is_write, uint64_t byte_count,
+                      bool has_fixed_cost);
 
  private:
   using EmptyResult = absl::StatusOr<Message<google::protobuf::Empty>>;
@@ -28,15 +32,17 @@ class AdmissionService {
   // The backlogs of one disk, or of the link and the processors that several disks share.
   struct ResourceState {
     RequestBacklog& GetBacklog(bool is_write) { return is_write ? writes : reads; }
-    bool TryAdmitRequest(TimePoint now, TeamId team_id, const proto::AdmitRequestRequest& request);
+    bool TryAdmitRequest(TimePoint now, bool is_write, const RequestBacklog::Request& request,
+                         uint64_t bandwidth, Duration expected_wait);
 
     RequestBacklog reads;
     RequestBacklog writes;
     TimePoint congestion_end_time = TimePoint::min();
   };
 
-  Task<EmptyResult> AdmitRequest(RequestContext context,
-                                 Message<proto::AdmitRequestRequest> request);
+  ResourceState& GetDiskState(DiskId disk_id);
+  Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmitRequest(
+      RequestContext context, Message<proto::AdmitRequestRequest> request);
   Task<EmptyResult> ReleaseRequest(RequestContext context,
                                    Message<proto::ReleaseRequestRequest> request);
 

@@ -8,6 +8,7 @@
 #include "chunkserver/parity/degraded_read.h"
 #include "chunkserver/replica/content_match.h"
 #include "chunkserver/replica/replica_inspector.h"
+#include "chunkserver/service/admission_service.h"
 #include "chunkserver/service/chunk_token.h"
 #include "common/chunk_generation.h"
 #include "protocol/chunkserver_methods.h"
@@ -112,8 +113,8 @@ Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
 }
 
 Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
-    ServerContext& server, CacheService& cache_service, RequestContext context,
-    Message<proto::ReadChunkRequest> request) {
+    ServerContext& server, AdmissionService& admission_service, CacheService& cache_service,
+    RequestContext context, Message<proto::ReadChunkRequest> request) {
   const proto::ReadChunkRequest& header = request.header;
   CO_ASSIGN_OR_RETURN(const AdmittedRead read,
                       co_await AdmitRead(server, context, header, kMaxFrameBytes,
@@ -121,6 +122,8 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
   CO_ASSIGN_OR_RETURN(BlockRange range,
                       co_await ReadGrantedRange(server, cache_service, context, read, header));
   server.client_reads.AddBytes(range.data.size());
+  admission_service.RecordTransfer(*read.disk, context.team_id, /*is_write=*/false,
+                                   range.data.size(), /*has_fixed_cost=*/!header.is_continuation());
   auto reply = MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
   const BandwidthSettings& bandwidth = server.options.bandwidth;
   reply.header.set_bandwidth(std::min(bandwidth.host_bandwidth, bandwidth.disk_bandwidth));
@@ -195,10 +198,11 @@ Task<absl::StatusOr<Message<proto::EchoPayloadResponse>>> EchoPayload(
 
 }  // namespace
 
-void RegisterClientHandlers(ServerContext& server, CacheService& cache_service,
-                            RpcServer& rpc_server) {
+void RegisterClientHandlers(ServerContext& server, AdmissionService& admission_service,
+                            CacheService& cache_service, RpcServer& rpc_server) {
   rpc_server.RegisterHandler(kReadChunkMethod,
-                             std::bind_front(ReadChunk, std::ref(server), std::ref(cache_service)),
+                             std::bind_front(ReadChunk, std::ref(server),
+                                             std::ref(admission_service), std::ref(cache_service)),
                              EstimateReadBytes, std::bind_front(SelectReadPool, std::cref(server)));
   rpc_server.RegisterHandler(kCheckRangeMethod, std::bind_front(CheckRange, std::ref(server)),
                              EstimateCheckBytes);

@@ -5,11 +5,12 @@
 
 namespace rackfs {
 
+class AdmissionService;
 class CacheService;
 
 // Registers ReadChunk, CheckRange and ProbeLink. The arguments must outlive Runtime::Shutdown().
-void RegisterClientHandlers(ServerContext& server, CacheService& cache_service,
-                            RpcServer& rpc_server);
+void RegisterClientHandlers(ServerContext& server, AdmissionService& admission_service,
+                            CacheService& cache_service, RpcServer& rpc_server);
 
 // Returns DataLoss if the replica contradicts `grant`, or if it could be another cluster's file.
 // The arguments must outlive the task.

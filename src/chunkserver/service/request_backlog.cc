@@ -5,77 +5,138 @@
 namespace rackfs {
 namespace {
 
-constexpr Duration kExpiryCheckInterval = 250ms;
+constexpr Duration kExpiryCheckInterval = 100ms;
+
+double Square(uint64_t cost) { return static_cast<double>(cost) * static_cast<double>(cost); }
 
 }  // namespace
 
-bool RequestBacklog::TryAdmitRequest(TimePoint now, TeamId team_id, uint64_t request_id,
-                                     bool is_congested) {
+bool RequestBacklog::TryAdmitRequest(TimePoint now, const Request& request,
+                                     const Conditions& conditions) {
   ExpireRequests(now);
-  recent_arrivals_.AddAmount(now, 1);
-  if (!is_congested || static_cast<double>(request_count_) < ComputeLimit(now)) {
+  const auto cost = static_cast<double>(request.cost);
+  Team& team = teams_[request.team_id];
+  recent_arrivals_.AddAmount(now, cost);
+  team.recent_arrivals.AddAmount(now, cost);
+  if (!conditions.is_congested) {
     excess_start_time_ = now;
-  } else if (ShouldRefuse(now, team_id)) {
+  } else if (const double threshold = UpdateThreshold(now, team, request, conditions);
+             static_cast<double>(pending_cost_) >= threshold &&
+             static_cast<double>(ComputeCompetingCost(team, request)) >= threshold &&
+             !IsBelowFairShare(now, team)) {
     last_refusal_time_ = overload_time_ = now;
     return false;
   }
-  TeamRequests& requests = teams_[team_id];
-  if (requests.size() < options_.max_team_request_count &&
-      requests.try_emplace(request_id, now).second) {
-    ++request_count_;
+  const Duration transfer_time = FromSeconds(cost / conditions.bandwidth);
+  const PendingRequest pending{
+      .cost = request.cost,
+      .due_time = now + transfer_time,
+      .expiry = now + options_.lifetime + options_.lifetime_factor * transfer_time};
+  if (team.requests.size() < options_.max_team_request_count &&
+      team.requests.try_emplace(request.id, pending).second) {
+    team.pending_cost += request.cost;
+    pending_cost_ += request.cost;
+    pending_squared_cost_ += Square(request.cost);
   }
   return true;
+}
+
+void RequestBacklog::RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost) {
+  ExpireRequests(now);
+  recent_transfers_.AddAmount(now, static_cast<double>(cost));
+  teams_[team_id].recent_transfers.AddAmount(now, static_cast<double>(cost));
 }
 
 void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id,
                                     bool has_run) {
   const auto team = teams_.find(team_id);
-  if (team == teams_.end() || team->second.erase(request_id) == 0) return;
-  --request_count_;
-  if (team->second.empty()) teams_.erase(team);
-  if (has_run) recent_completions_.AddAmount(now, 1);
+  if (team == teams_.end()) return;
+  const auto request = team->second.requests.extract(request_id);
+  if (!request) return;
+  SubtractCost(team->second, request.mapped().cost);
+  if (has_run) recent_completions_.AddAmount(now, static_cast<double>(request.mapped().cost));
 }
 
-double RequestBacklog::ComputeLimit(TimePoint now) const {
-  const double limit =
-      options_.base_count + recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
-  if (now < overload_time_ + options_.overload_memory) return limit;
-  return std::max(options_.first_refusal_factor * limit, options_.min_first_refusal_limit);
+double RequestBacklog::GetThroughput(TimePoint now) const {
+  return std::max(recent_completions_.GetValue(now), recent_transfers_.GetValue(now));
 }
 
-bool RequestBacklog::ShouldRefuse(TimePoint now, TeamId team_id) const {
+double RequestBacklog::ComputeLimit(TimePoint now, const Request& request, double bandwidth) const {
+  // Weighted by cost, so that one large request among small ones does not exceed the base.
+  const double mean_cost = (pending_squared_cost_ + Square(request.cost)) /
+                           static_cast<double>(pending_cost_ + request.cost);
+  return std::min(options_.base_count * mean_cost, bandwidth * ToSeconds(options_.max_base_delay)) +
+         recent_completions_.GetValue(now) * ToSeconds(options_.target_delay);
+}
+
+double RequestBacklog::UpdateThreshold(TimePoint now, const Team& team, const Request& request,
+                                       const Conditions& conditions) {
+  double limit = ComputeLimit(now, request, conditions.bandwidth);
+  const double max_threshold = std::max(limit, std::max(conditions.bandwidth, GetThroughput(now)) *
+                                                   ToSeconds(options_.max_backlog_delay));
+  if (now >= overload_time_ + options_.overload_memory) {
+    limit = std::max(options_.first_refusal_factor * limit, options_.min_first_refusal_limit);
+  }
+  if (static_cast<double>(pending_cost_) < limit) excess_start_time_ = now;
   double factor = options_.max_excess_factor;
   const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration &&
                              late_request_time_ > excess_start_time_;
-  if (now < last_refusal_time_ + options_.refusal_duration || is_persistent) {
+  if (now < last_refusal_time_ + options_.refusal_duration || is_persistent ||
+      team.max_delay >= options_.max_team_delay || conditions.has_long_queue) {
     factor = 1;
   } else if (recent_arrivals_.GetValue(now) >=
              options_.flood_factor * recent_completions_.GetValue(now)) {
     factor = options_.flood_factor;
   }
-  return static_cast<double>(CountCompetingRequests(team_id)) >= factor * ComputeLimit(now);
+  return std::min(factor * limit, max_threshold);
+}
+
+// The pending requests of a team follow the latency, which another team can cause. Its rate does
+// not. The share is that of max-min fairness.
+bool RequestBacklog::IsBelowFairShare(TimePoint now, const Team& team) const {
+  if (team.max_delay >= options_.max_team_delay) return false;
+  const double team_rate = team.recent_arrivals.GetValue(now);
+  double total_rate = 0;
+  for (const auto& [id, other] : teams_) {
+    total_rate += std::min(team_rate, std::max(other.recent_arrivals.GetValue(now),
+                                               other.recent_transfers.GetValue(now)));
+  }
+  return total_rate < GetThroughput(now);
+}
+
+uint64_t RequestBacklog::ComputeCompetingCost(const Team& team, const Request& request) const {
+  uint64_t cost = 0;
+  for (const auto& [id, other] : teams_) {
+    cost += std::min(other.pending_cost, team.pending_cost + request.cost);
+  }
+  return cost;
+}
+
+void RequestBacklog::SubtractCost(Team& team, uint64_t cost) {
+  team.pending_cost -= cost;
+  pending_cost_ -= cost;
+  pending_squared_cost_ = pending_cost_ == 0 ? 0 : pending_squared_cost_ - Square(cost);
 }
 
 void RequestBacklog::ExpireRequests(TimePoint now) {
   if (now < next_expiry_check_time_) return;
   next_expiry_check_time_ = now + kExpiryCheckInterval;
-  request_count_ = 0;
-  for (auto& [team_id, requests] : teams_) {
-    absl::erase_if(requests, [&](const auto& request) {
-      if (now - request.second > options_.max_latency) late_request_time_ = now;
-      return now - request.second >= options_.lifetime;
+  for (auto& [team_id, team] : teams_) {
+    team.max_delay = {};
+    absl::erase_if(team.requests, [&](const auto& entry) {
+      const PendingRequest& request = entry.second;
+      team.max_delay = std::max(team.max_delay, now - request.due_time);
+      if (now < request.expiry) return false;
+      SubtractCost(team, request.cost);
+      return true;
     });
-    request_count_ += requests.size();
+    if (team.max_delay > options_.max_latency) late_request_time_ = now;
   }
-  std::erase_if(teams_, [](const auto& team) { return team.second.empty(); });
-}
-
-size_t RequestBacklog::CountCompetingRequests(TeamId team_id) const {
-  const auto team = teams_.find(team_id);
-  const size_t max_count = 1 + (team == teams_.end() ? 0 : team->second.size());
-  size_t request_count = 0;
-  for (const auto& [id, requests] : teams_) request_count += std::min(requests.size(), max_count);
-  return request_count;
+  std::erase_if(teams_, [now](const auto& entry) {
+    const Team& team = entry.second;
+    return team.requests.empty() &&
+           team.recent_arrivals.GetValue(now) + team.recent_transfers.GetValue(now) < 1;
+  });
 }
 
 }  // namespace rackfs

@@ -5,13 +5,20 @@
 namespace rackfs {
 namespace {
 
+constexpr uint64_t kCost = 1000;
+// No limit of a test depends on this bandwidth.
+constexpr RequestBacklog::Conditions kCongested = {.bandwidth = 1e18, .is_congested = true};
+
 class RequestBacklogTest : public ::testing::Test {
  protected:
   // Returns how many of `count` new requests are admitted.
-  int OfferRequests(TeamId team_id, int count, bool is_congested = true) {
+  int OfferRequests(TeamId team_id, int count, bool is_congested = true, uint64_t cost = kCost) {
     int admitted_count = 0;
     for (; count > 0; --count) {
-      admitted_count += backlog_.TryAdmitRequest(now_, team_id, ++last_id_, is_congested) ? 1 : 0;
+      admitted_count +=
+          backlog_.TryAdmitRequest(now_, {team_id, ++last_id_, cost}, {bandwidth_, is_congested})
+              ? 1
+              : 0;
     }
     return admitted_count;
   }
@@ -21,6 +28,7 @@ class RequestBacklogTest : public ::testing::Test {
   }
 
   RequestBacklog backlog_{{.base_count = 10, .target_delay = 500ms}};
+  double bandwidth_ = kCongested.bandwidth;
   TimePoint now_;
   uint64_t last_id_ = 0;
 };
@@ -56,7 +64,7 @@ TEST(RequestBacklogOptionsTest, FirstRefusalFactorAppliesOnlyWithoutARecentOverl
   TimePoint now;
   const auto count_admissions = [&] {
     uint64_t count = 0;
-    while (backlog.TryAdmitRequest(now, 1, count, /*is_congested=*/true)) ++count;
+    while (backlog.TryAdmitRequest(now, {1, count, kCost}, kCongested)) ++count;
     return count;
   };
   EXPECT_EQ(count_admissions(), 40);
@@ -100,11 +108,39 @@ TEST_F(RequestBacklogTest, RequestsOfACrashedClientExpire) {
   EXPECT_EQ(OfferRequests(1, 100), 20);
 }
 
+TEST_F(RequestBacklogTest, TeamBelowItsFairShareIsAdmittedBesideAnUnannouncedFlood) {
+  backlog_.RecordTransfer(now_, /*team_id=*/2, 200 * kCost);
+  OfferRequests(2, 500);
+  EXPECT_EQ(OfferRequests(1, 99), 99);
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+}
+
+TEST_F(RequestBacklogTest, TeamBelowItsFairShareIsRefusedOnceItsRequestsAreLate) {
+  OfferRequests(1, 200, /*is_congested=*/false);
+  now_ += 4s;
+  backlog_.RecordTransfer(now_, /*team_id=*/2, 100 * kCost);
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+}
+
+TEST_F(RequestBacklogTest, LargeRequestsAreLimitedByTheBandwidth) {
+  bandwidth_ = 100 * kCost;
+  EXPECT_EQ(OfferRequests(1, 10, /*is_congested=*/true, 80 * kCost), 2);
+}
+
+TEST_F(RequestBacklogTest, LargeRequestCountsForLongerThanItsTransferTime) {
+  bandwidth_ = kCost;
+  EXPECT_EQ(OfferRequests(1, 2, /*is_congested=*/true, 10 * kCost), 1);
+  now_ += 20s;
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+  now_ += 30s;
+  EXPECT_EQ(OfferRequests(1, 1), 1);
+}
+
 TEST(RequestBacklogOnsetTest, MinimumLimitAppliesUntilTheFirstRefusal) {
-  RequestBacklog backlog({.base_count = 4, .min_first_refusal_limit = 50});
+  RequestBacklog backlog({.base_count = 4, .min_first_refusal_limit = 50 * kCost});
   const TimePoint now = TimePoint() + 1h;
   uint64_t admitted_count = 0;
-  while (backlog.TryAdmitRequest(now, /*team_id=*/1, admitted_count, /*is_congested=*/true)) {
+  while (backlog.TryAdmitRequest(now, {1, admitted_count, kCost}, kCongested)) {
     ++admitted_count;
   }
   // Without completions, the arrivals are a flood, which may have twice the limit.
@@ -113,7 +149,7 @@ TEST(RequestBacklogOnsetTest, MinimumLimitAppliesUntilTheFirstRefusal) {
   for (uint64_t request_id = 10; request_id < admitted_count; ++request_id) {
     backlog.ReleaseRequest(now, /*team_id=*/1, request_id, /*has_run=*/false);
   }
-  EXPECT_FALSE(backlog.TryAdmitRequest(now, /*team_id=*/1, admitted_count, /*is_congested=*/true));
+  EXPECT_FALSE(backlog.TryAdmitRequest(now, {1, admitted_count, kCost}, kCongested));
 }
 
 }  // namespace

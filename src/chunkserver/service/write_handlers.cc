@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "chunkserver/service/admission_service.h"
 #include "chunkserver/service/chunk_token.h"
 #include "chunkserver/service/client_handlers.h"
 #include "common/metrics.h"
@@ -177,8 +178,8 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
 
 // Frames are queued in their arrival order, because only ComputeFrameChecksums() suspends before
 // that.
-Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
-                             Message<proto::WriteChunkRequest> request) {
+Task<WriteResult> WriteChunk(ServerContext& server, AdmissionService& admission_service,
+                             RequestContext context, Message<proto::WriteChunkRequest> request) {
   const TimePoint start_time = server.runtime.GetTime();
   const uint64_t offset = request.header.offset();
   const uint64_t length = request.payload.size();
@@ -194,6 +195,7 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
   if (!credit)
     ticket = co_await disk.AdmitClientRequest(server, context, std::max(length, kSectorBytes));
   if (!ticket.ok()) co_return WithFailedDisk(ticket.status(), disk_id);
+  const bool is_last_frame = !request.header.has_more_frames();
   const std::vector<uint32_t> checksums =
       co_await ComputeFrameChecksums(disk, offset, request.payload);
   const auto writer = QueueFrame(position, request, checksums, *std::move(ticket));
@@ -229,6 +231,8 @@ Task<WriteResult> WriteChunk(ServerContext& server, RequestContext context,
                           "Time from the arrival of a frame to its local write or sync.");
   latencies.Observe(ToSeconds(server.runtime.GetTime() - start_time));
   server.client_writes.AddBytes(length);
+  admission_service.RecordTransfer(disk, context.team_id, /*is_write=*/true, length,
+                                   /*has_fixed_cost=*/is_last_frame);
   Message<proto::WriteChunkResponse> reply;
   if (downstream) {
     CO_ASSIGN_OR_RETURN(reply, *co_await downstream->TakeValue());
@@ -313,10 +317,11 @@ Task<CreditResult> AcquireCredit(ServerContext& server, RequestContext context,
 
 }  // namespace
 
-void RegisterWriteHandlers(ServerContext& server, RpcServer& rpc_server) {
-  rpc_server.RegisterHandler(kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server)),
-                             /*estimate_reply_bytes=*/{},
-                             std::bind_front(SelectWritePool, std::cref(server)));
+void RegisterWriteHandlers(ServerContext& server, AdmissionService& admission_service,
+                           RpcServer& rpc_server) {
+  rpc_server.RegisterHandler(
+      kWriteChunkMethod, std::bind_front(WriteChunk, std::ref(server), std::ref(admission_service)),
+      /*estimate_reply_bytes=*/{}, std::bind_front(SelectWritePool, std::cref(server)));
   rpc_server.RegisterHandler(kAcquireCreditMethod,
                              std::bind_front(AcquireCredit, std::ref(server)));
 }

@@ -5,7 +5,10 @@
 
 namespace rackfs {
 
+class AdmissionService;
+
 // Registers the handlers that pass a client's frames and credit requests down a replica chain.
-void RegisterWriteHandlers(ServerContext& server, RpcServer& rpc_server);
+void RegisterWriteHandlers(ServerContext& server, AdmissionService& admission_service,
+                           RpcServer& rpc_server);
 
 }  // namespace rackfs

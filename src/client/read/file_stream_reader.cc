@@ -57,15 +57,15 @@ class FileStreamReader : public StreamReader,
       replicas_->Cancel();
       runs_.clear();
     }
+    ReleaseTicketIfIdle();
     if (result.data.empty()) co_return status_;
     co_return std::move(result.data);
   }
 
-  // The pieces of the first window hold `ticket` until they are fetched.
   void StartFirstWindow(RequestAdmitter::Ticket ticket) {
     ticket_ = std::move(ticket);
     ReadAhead();
-    ticket_.reset();
+    ReleaseTicketIfIdle();
   }
 
  private:
@@ -92,6 +92,12 @@ class FileStreamReader : public StreamReader,
       if (index == runs_.size() && !TryAddRun()) return;
       if (!StartPieces(runs_[index])) return;
     }
+  }
+
+  // Each pending fetch has a copy of the ticket. Without one, the stream has ended or waits for the
+  // application, and so no longer loads the servers.
+  void ReleaseTicketIfIdle() {
+    if (ticket_.use_count() == 1) ticket_.reset();
   }
 
   bool HasNextPiece() const { return !runs_.empty() && !runs_.front().pieces.empty(); }
@@ -192,8 +198,7 @@ class FileStreamReader : public StreamReader,
                                                std::weak_ptr<FileStreamReader> weak_stream,
                                                std::shared_ptr<ExtentReader> replicas,
                                                [[maybe_unused]] std::shared_ptr<void> memory,
-                                               [[maybe_unused]] RequestAdmitter::Ticket ticket,
-                                               FileRange range,
+                                               RequestAdmitter::Ticket ticket, FileRange range,
                                                std::optional<ReadWindow::Fetch> fetch) {
     if (!fetch) co_return co_await replicas->ReadRange(range.offset, range.length);
     co_await context.WaitForBandwidth(range.length);
@@ -203,6 +208,9 @@ class FileStreamReader : public StreamReader,
       stream->window_.FinishFetch(*fetch, result.data.size(),
                                   context.cache_reader.IsPopular(stream->GetFileInfo().file_id));
       if (stream->window_.IsWide() && result.status.ok()) stream->ReadAhead();
+      ticket.reset();
+      // A waiting ReadNext() starts further pieces.
+      if (stream->call_order_.GetAcquiredCount() == 0) stream->ReleaseTicketIfIdle();
     }
     co_return result;
   }
@@ -248,7 +256,6 @@ class FileStreamReader : public StreamReader,
   // The total length of the pieces in `runs_`.
   uint64_t buffered_bytes_ = 0;
   ReadWindow window_;
-  // Set only during StartFirstWindow().
   RequestAdmitter::Ticket ticket_;
   std::optional<uint64_t> last_lookup_offset_;
   std::optional<CheckedExtent> checked_extent_;

@@ -8,7 +8,7 @@
 namespace rackfs {
 
 // Returns a sequential reader of `range` in the version of the file that `extents` describes. It
-// starts reading ahead at once, and holds `ticket` until those first pieces have been fetched.
+// starts reading ahead at once, and holds `ticket` for as long as it fetches without a pause.
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
                                                  FileRange range,

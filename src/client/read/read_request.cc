@@ -7,7 +7,7 @@
 namespace rackfs {
 namespace {
 
-constexpr uint64_t kMaxRequestBytes = 16 * kMiB;
+constexpr uint64_t kMaxRequestBytes = kMaxAtomicWriteBytes;
 
 }  // namespace
 
@@ -22,7 +22,8 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
   RequestAdmitter& admitter = context.read_admitter;
   std::array<RequestAdmitter::Ticket, 2> tickets = {admitter.StartOperation()};
   if (admitter.NeedsAdmission(length)) {
-    CO_ASSIGN_OR_RETURN(tickets[1], co_await admitter.AdmitRequest(extent->replicas(), start_time));
+    CO_ASSIGN_OR_RETURN(tickets[1],
+                        co_await admitter.AdmitRequest(extent->replicas(), length, start_time));
   }
   co_return CreateStreamReader(context, std::move(extents), range,
                                std::make_shared<decltype(tickets)>(std::move(tickets)));

@@ -22,7 +22,7 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> AdmitWrite(ClientContext& context,
   };
   CO_ASSIGN_OR_RETURN(std::shared_ptr<OpenChunk> lease, co_await acquire_chunk());
   absl::StatusOr<RequestAdmitter::Ticket> ticket =
-      co_await admitter.AdmitRequest(lease->writer->GetChunk().replicas(), start_time);
+      co_await admitter.AdmitRequest(lease->writer->GetChunk().replicas(), byte_count, start_time);
   if (ticket.ok() || context.runtime.GetTime() - start_time > kAllocationTimeout) co_return ticket;
 
   // Below the capacity of the cluster, only a few disks refuse.
@@ -30,7 +30,7 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> AdmitWrite(ClientContext& context,
                                .TakeValue(context.runtime.GetTime() + kAllocationTimeout);
   if (!other_lease || !other_lease->ok()) co_return ticket;
   ticket = co_await admitter.AdmitRequest((**other_lease)->writer->GetChunk().replicas(),
-                                          context.runtime.GetTime());
+                                          byte_count, context.runtime.GetTime());
   // The lease that ends last leaves its chunk at the front.
   lease.reset();
   co_return ticket;

@@ -32,12 +32,6 @@ uint64_t GetTotalSize(const std::vector<Buffer>& parts) {
   return byte_count;
 }
 
-// The wait for the commit does not count, so that a failover of the masters causes no refusals.
-Task<> HoldUntilDurable([[maybe_unused]] RequestAdmitter::Ticket admission,
-                        std::shared_ptr<WritePipeline> pipeline, uint64_t byte_count) {
-  co_await pipeline->WaitUntilDurable(byte_count, kNoDeadline);
-}
-
 }  // namespace
 
 void WritePipeline::AddData(const Buffer& data) {
@@ -141,6 +135,7 @@ Task<absl::Status> WritePipeline::DispatchFrames() {
     if (const absl::Status failure = ReclaimFailedFrames(); !failure.ok()) {
       // A chunk fails with an overload refusal only after it has given up on retries.
       if (IsOverloaded(failure) && acknowledged_bytes == 0) co_return failure;
+      admission_.reset();
       cause = failure;
       if (++failure_count > kImmediateRetryCount) {
         co_await backoff.WaitForRetry(context_.runtime, failure, deadline);
@@ -263,6 +258,13 @@ Task<bool> WritePipeline::WaitUntilDurable(uint64_t byte_count, TimePoint deadli
     FinishPartialBurst();
   co_return co_await progress_.WaitUntil(
       [&] { return !status_.ok() || MeasureDurablePrefix().second >= byte_count; }, deadline);
+}
+
+Task<> WritePipeline::HoldAdmission([[maybe_unused]] std::shared_ptr<WritePipeline> self,
+                                    RequestAdmitter::Ticket admission, uint64_t byte_count) {
+  admission_ = std::move(admission);
+  co_await WaitUntilDurable(byte_count, kNoDeadline);
+  admission_.reset();
 }
 
 Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
@@ -413,11 +415,12 @@ void WritePipeline::RewriteFrames(std::optional<ChunkId> chunk_id, const absl::S
 Task<absl::StatusOr<proto::MutationResponse>> WriteAtomically(ClientContext& context,
                                                               std::vector<Buffer> parts,
                                                               proto::Commit target) {
+  // A refusal must not wait for the memory of earlier writes.
+  CO_ASSIGN_OR_RETURN(RequestAdmitter::Ticket admission,
+                      co_await AdmitWrite(context, GetTotalSize(parts)));
   CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit permit,
       co_await context.memory.writes.AcquireBytes(GetTotalSize(parts), /*is_continuation=*/false));
-  CO_ASSIGN_OR_RETURN(RequestAdmitter::Ticket admission,
-                      co_await AdmitWrite(context, GetTotalSize(parts)));
   co_return co_await WriteReservedBytes(context, std::move(parts), std::move(target),
                                         std::move(admission));
 }
@@ -436,7 +439,7 @@ Task<absl::StatusOr<proto::MutationResponse>> WriteReservedBytes(
     }
   }
   if (admission)
-    context.runtime.Spawn(HoldUntilDurable(std::move(admission), pipeline, byte_count));
+    context.runtime.Spawn(pipeline->HoldAdmission(pipeline, std::move(admission), byte_count));
   auto result = co_await pipeline->CommitPrefix(std::move(target), byte_count);
   pipeline->Cancel();
   if (!result.ok()) co_return result.status();

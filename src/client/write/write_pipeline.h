@@ -39,6 +39,12 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   // are still being written at `deadline`. Returns true also after a failure.
   Task<bool> WaitUntilDurable(uint64_t byte_count, TimePoint deadline);
 
+  // Holds `admission` until the first `byte_count` bytes are durable or a chain fails. The waits
+  // for the commit and for another chunk do not count, so that a failover causes no refusals.
+  // `self` keeps the pipeline alive.
+  Task<> HoldAdmission(std::shared_ptr<WritePipeline> self, RequestAdmitter::Ticket admission,
+                       uint64_t byte_count);
+
   // Waits until at least the first `minimum_bytes` (at most kMaxAtomicWriteBytes) of the
   // uncommitted bytes are durable, and commits a prefix that includes them to the file and
   // placement in `target`. Every error is final, and except for kOutcomeUnknown means that this
@@ -111,6 +117,7 @@ class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
   ConditionVariable progress_;
   absl::Status status_;
   bool is_dispatcher_running_ = false;
+  RequestAdmitter::Ticket admission_;
 
   std::vector<Buffer> partial_frame_;
   uint64_t partial_frame_bytes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,12 +18,19 @@ struct OpenLoopLoadOptions {
   size_t files_per_team = 4;
   uint64_t file_bytes = 384 * kMiB;
   uint64_t request_bytes = 4 * kMiB;
+  // Unless this is zero, half of the bytes are in requests of this smaller size.
+  uint64_t small_request_bytes = 0;
   double read_fraction = kArchiveReadFraction;
+  // Selects ReadFile() and WriteAt(), as in `rackfs bench overload`.
+  bool uses_range_calls = false;
+  // Puts the hosts outside the racks of the servers.
+  bool has_remote_hosts = false;
 };
 
 struct RequestOutcome {
   bool is_read = false;
   size_t team_index = 0;
+  uint64_t byte_count = 0;
   TimePoint start_time;
   // Duration::max() while the request is pending.
   Duration latency = Duration::max();
@@ -44,6 +52,12 @@ class OpenLoopLoad {
   // Runs the world for `duration` while requests arrive at `bytes_per_second`.
   void OfferLoad(double bytes_per_second, Duration duration);
 
+  // As above, but with one rate for each team.
+  void OfferTeamLoads(const std::vector<double>& bytes_per_second, Duration duration);
+
+  // Runs the world for `duration` as a closed loop, with `byte_count` bytes of requests pending.
+  void KeepBytesPending(uint64_t byte_count, Duration duration);
+
   // Runs the world until no request is pending. Returns and clears the outcomes, in arrival order.
   std::vector<RequestOutcome> TakeOutcomes();
 
@@ -53,15 +67,19 @@ class OpenLoopLoad {
   static std::string GetPath(size_t team_index, size_t file_index);
 
  private:
-  Task<absl::Status> ReadRange(ClientCore& client, std::string path, uint64_t offset) const;
-  Task<> RunRequest(ClientCore& client, Arrival arrival);
+  ArrivalSchedule CreateSchedule(double bytes_per_second);
+  // `choose_team` may replace the team of an arrival.
+  void RunSchedule(double bytes_per_second, Duration duration,
+                   const std::function<size_t(size_t)>& choose_team);
+  void StartRequest(const Arrival& arrival);
+  Task<> RunRequest(ClientCore& client, Arrival arrival, uint64_t byte_count);
 
   SimulatedWorld& world_;
   const OpenLoopLoadOptions options_;
   const Buffer record_;
   std::vector<ClientNode> clients_;
   std::deque<RequestOutcome> outcomes_;
-  size_t pending_count_ = 0;
+  uint64_t pending_bytes_ = 0;
 };
 
 }  // namespace rackfs
