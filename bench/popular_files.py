@@ -15,8 +15,10 @@ LINK_MB_PER_SECOND = 40
 WORKLOADS = {
     "whole-4": "4 --file-mib 192",
     "whole-32": "32 --file-mib 96",
+    "whole-128": "128 --file-mib 32 --other-file-mib 16",
     "random-small": "24 --file-mib 96 --offered-mb-per-second 80",
     "random-hot": "24 --file-mib 16 --offered-mb-per-second 180",
+    "random-chunk": "24 --file-mib 80 --offered-mb-per-second 160 --chunk-mib 80",
     "random-large": "8 --file-mib 1024 --offered-mb-per-second 160 --header-mib 32",
     "zipf": "24 --files 32 --file-mib 32 --offered-mb-per-second 160 --read-fraction 0.7",
     "zipf-reads": "24 --files 32 --file-mib 32 --offered-mb-per-second 200",
@@ -40,9 +42,9 @@ def main() -> None:
         workload, oversubscription, seed, cache_mib = case
         uplink_rate = SERVERS_PER_RACK * LINK_MB_PER_SECOND // oversubscription
         arguments = (
-            f"{WORKLOADS[workload]} --racks {RACK_COUNT} --servers-per-rack {SERVERS_PER_RACK}"
+            f"--racks {RACK_COUNT} --servers-per-rack {SERVERS_PER_RACK}"
             f" --link-mb-per-second {LINK_MB_PER_SECOND} --uplink-mb-per-second {uplink_rate}"
-            f" --chunk-mib 16 --cache-mib {cache_mib} --seed {seed}"
+            f" --chunk-mib 16 --cache-mib {cache_mib} --seed {seed} {WORKLOADS[workload]}"
         )
         output = subprocess.check_output([options.binary, *arguments.split()], text=True)
         return f"{workload:14} {oversubscription:2}:1 {seed=} cache_mib={cache_mib:<2} {output}"

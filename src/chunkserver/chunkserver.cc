@@ -96,7 +96,7 @@ void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_serv
 
   admission_service.SampleUsage();
 
-  cache_service.UpdateLimits(estimate.guaranteed_rate, view.is_repair_active);
+  cache_service.UpdateLimits(view.is_repair_active);
 }
 
 Task<> RunPeriodicWork(ServerContext& server, AdmissionService& admission_service,

@@ -21,6 +21,7 @@ struct Options {
   int seek_ms = 8;
   uint64_t chunk_mib = MasterSettings().chunk_bytes / kMiB;
   uint64_t file_mib = 256;
+  uint64_t other_file_mib = 0;
   uint64_t cache_mib = ChunkserverSettings().cache_bytes / kMiB;
   double offered_mb_per_second = 0;
   size_t file_count = 1;
@@ -33,10 +34,22 @@ void MeasureWholeReads(SimulatedCluster& cluster, const Options& options) {
   const Buffer content = Buffer::AllocateZeroed(options.file_mib * kMiB);
   const ClientNode writer = cluster.StartClient("writer");
   RACKFS_CHECK(writer.RunTask(writer.core->WriteFile({.path = "/file"}, content)).ok());
+  const Buffer other_content = content.Slice(0, options.other_file_mib * kMiB);
+  if (!other_content.empty()) {
+    RACKFS_CHECK(writer.RunTask(writer.core->WriteFile({.path = "/other"}, other_content)).ok());
+  }
 
-  const TimePoint start_time = cluster.GetWorld().GetTime();
-  const ReaderCrowd::Outcome outcome =
-      ReaderCrowd(cluster, options.reader_count, "/file", content).WaitForReaders();
+  SimulatedWorld& world = cluster.GetWorld();
+  const TimePoint start_time = world.GetTime();
+  ReaderCrowd crowd(cluster, options.reader_count, "/file", content);
+  if (!other_content.empty()) {
+    world.RunFor(3s);
+    const TimePoint other_start_time = world.GetTime();
+    RACKFS_CHECK(writer.RunTask(writer.core->ReadFile("/other")).ok());
+    absl::PrintF("other_mb_per_second=%.1f ",
+                 other_content.size() / ToSeconds(world.GetTime() - other_start_time) / 1e6);
+  }
+  const ReaderCrowd::Outcome outcome = crowd.WaitForReaders();
   uint64_t disk_bytes = 0;
   for (const ServerNode& node : cluster.GetNodes()) {
     if (!node.is_master) disk_bytes += node.disks.front()->GetCounters().read_bytes;
@@ -104,6 +117,7 @@ void RunBenchmark(const Options& options) {
 int main(int argument_count, char** arguments) {
   rackfs::Options options;
   CLI::App app("Simulates many readers of the same files");
+  app.option_defaults()->multi_option_policy(CLI::MultiOptionPolicy::TakeLast);
   app.add_option("READER_COUNT", options.reader_count)->required()->check(CLI::PositiveNumber);
   app.add_option("--seed", options.seed);
   app.add_option("--racks", options.rack_count);
@@ -117,6 +131,8 @@ int main(int argument_count, char** arguments) {
   CLI::Option* const load = app.add_option(
       "--offered-mb-per-second", options.offered_mb_per_second,
       "Poisson arrivals of 4 MiB at random offsets. Without it, each reader reads one whole file");
+  app.add_option("--other-file-mib", options.other_file_mib, "One client reads it after 3 s")
+      ->excludes(load);
   app.add_option("--files", options.file_count, "With a Zipf distribution")->needs(load);
   app.add_option("--read-fraction", options.read_fraction, "The rest are appends")->needs(load);
   app.add_option("--header-mib", options.header_mib, "Every reader first reads this prefix")

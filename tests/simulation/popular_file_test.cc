@@ -2,6 +2,7 @@
 #include "protocol/cache_methods.h"
 #include "protocol/master_methods.h"
 #include "simulation/harness/control_fixture.h"
+#include "simulation/harness/open_loop_load.h"
 #include "simulation/harness/reader_crowd.h"
 #include "simulation/harness/silent_rack_fixture.h"
 
@@ -37,6 +38,13 @@ class PopularFileTest : public ControlTest {
     uint64_t byte_count = 0;
     for (ServerNode* node : SelectNodes())
       byte_count += node->disks.front()->GetCounters().read_bytes;
+    return byte_count;
+  }
+
+  uint64_t CountReceivedBytes() {
+    uint64_t byte_count = 0;
+    for (ServerNode* node : SelectNodes())
+      byte_count += node->host->GetInterface().ingress.transferred_bytes;
     return byte_count;
   }
 
@@ -155,6 +163,48 @@ TEST_F(PopularFileTest, CrowdDelaysARackRepairByLessThanASecond) {
   const ReaderCrowd::Outcome outcome = crowd.value().WaitForReaders();
   EXPECT_OK(outcome.status);
   EXPECT_GT(outcome.end_time, repair_end_time);
+}
+
+// Eight racks of ten servers, of which one can fill the uplink.
+class OversubscribedPopularFileTest : public PopularFileTest {
+ protected:
+  OversubscribedPopularFileTest() {
+    options_.rack_count = 8;
+    options_.chunkservers_per_rack = 10;
+    options_.bandwidth.rack_bandwidth = kLinkBandwidth;
+  }
+};
+
+TEST_F(OversubscribedPopularFileTest, CrowdGetsMoreThanTheUplinksOfTheReplicas) {
+  StartCluster(16);
+  EXPECT_GT(MeasureCrowd(40), kReplicaCount);
+}
+
+TEST_F(PopularFileTest, SharedHeaderDoesNotMoveRandomReadsToTheCacheServers) {
+  constexpr size_t kReaderCount = 12;
+  options_.master.chunk_bytes = 8 * kMiB;
+  // The caches hold a third of the file.
+  options_.chunkserver.cache_bytes = 4 * kMiB + 64 * kKiB;
+  StartCluster(1);
+  OpenLoopLoad load(*cluster_, {.host_count = kReaderCount,
+                                .team_count = 1,
+                                .files_per_team = 1,
+                                .file_bytes = 192 * kMiB,
+                                .request_bytes = kMiB,
+                                .read_fraction = 1});
+  for (size_t host = 0; host < kReaderCount; ++host) {
+    const ClientNode& client = load.GetClient(host, 0);
+    StartTask(client.process->GetRuntime(),
+              client.core->ReadFile(OpenLoopLoad::GetPath(0, 0), {0, 8 * kMiB}));
+  }
+  load.OfferLoad(3 * kLinkBandwidth, 6s);
+  load.TakeOutcomes();
+
+  const uint64_t initial_bytes = CountReceivedBytes();
+  load.OfferLoad(3 * kLinkBandwidth, 3s);
+  const uint64_t read_bytes = load.TakeOutcomes().size() * kMiB;
+  // Only the fetches of cache servers bring payloads to a chunkserver.
+  EXPECT_LT(CountReceivedBytes() - initial_bytes, read_bytes / 10);
 }
 
 TEST_F(PopularFileTest, CacheServerServesOnlyTheRangeOfAValidToken) {

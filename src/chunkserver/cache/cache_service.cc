@@ -13,7 +13,7 @@
 namespace rackfs {
 namespace {
 
-// The fraction of the link that popular chunks may take on a server with their replica, and that of
+// The fraction of the link that popular blocks may take on a server with their replica, and that of
 // a cache server's rate that one segment may take.
 constexpr double kMaxReplicaFraction = 0.25;
 constexpr double kMaxSegmentFraction = 0.5;
@@ -23,6 +23,8 @@ constexpr double kMaxSegmentFraction = 0.5;
 constexpr double kPayloadFraction = 0.94;
 constexpr double kOtherTrafficFactor = 2;
 constexpr double kMinCacheFraction = 0.25;
+// Below this, pacing for the uplink would only delay bursts that it can carry.
+constexpr double kMinFullUplinkUtilization = 0.9;
 
 // A server whose cached reads get less than this part of the rate of clients redirects the readers
 // of a first copy while its queue is longer than this time.
@@ -44,8 +46,7 @@ uint64_t EstimateReplyBytes(const proto::ReadCacheRequest& request) {
 CacheService::CacheService(ServerContext& server, RpcServer& rpc_server)
     : server_(server),
       cache_(server.runtime, server.options.settings.cache_bytes),
-      bandwidth_(server.options.bandwidth.host_bandwidth),
-      cache_rate_(static_cast<double>(bandwidth_)),
+      cache_rate_(static_cast<double>(server.options.bandwidth.host_bandwidth)),
       pacer_(server.runtime, {.records_wait_time = false}),
       fetch_pacer_(server.runtime, {}),
       sample_time_(server.runtime.GetTime()) {
@@ -60,15 +61,16 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   const TimePoint now = server_.runtime.GetTime();
   const ChunkserverSettings& settings = server_.options.settings;
   const bool is_forced = settings.treats_all_reads_as_popular;
-  if (settings.cache_bytes == 0 ||
-      !(is_forced || demand_.RecordRead(now, read.chunk_id, read.offset, context.connection_id))) {
+  if (settings.cache_bytes == 0) co_return co_await read.load_range(read.offset, read.length);
+  const DemandTracker::Popularity popularity =
+      demand_.RecordRead(now, read.chunk_id, read.offset, context.connection_id);
+  if (!popularity.is_chunk_popular && !is_forced) {
     co_return co_await read.load_range(read.offset, read.length);
   }
-  const double max_served_bytes = kMaxReplicaFraction * static_cast<double>(bandwidth_);
-  if (accepts_redirect && (is_forced || replica_served_bytes_.GetValue(now) >= max_served_bytes)) {
-    co_return MakeRedirectError();
+  if (accepts_redirect && (is_forced || ShouldRedirect(popularity))) co_return MakeRedirectError();
+  if (popularity.is_block_popular) {
+    replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
   }
-  replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   if (context.principal.is_server) {
     // A later reply would use the link for a cache server that has turned to another replica.
@@ -79,9 +81,20 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   co_return std::move(result.range);
 }
 
-void CacheService::UpdateLimits(uint64_t bandwidth, bool is_repair_active) {
+bool CacheService::ShouldRedirect(DemandTracker::Popularity popularity) const {
+  // A repair takes the part of the link that popular blocks otherwise have.
+  if (is_repair_active_ && popularity.is_block_popular) return true;
+  // Not the available rate: if other traffic has lowered that, it also slows the fetches.
+  const uint64_t link_rate = std::min(server_.bandwidth_estimator.GetEstimate().host_share,
+                                      server_.options.bandwidth.rack_bandwidth);
+  return replica_served_bytes_.GetValue(server_.runtime.GetTime()) >=
+         kMaxReplicaFraction * static_cast<double>(link_rate);
+}
+
+void CacheService::UpdateLimits(bool is_repair_active) {
   cache_.EvictEntries();
-  bandwidth_ = bandwidth;
+  is_repair_active_ = is_repair_active;
+  const BandwidthEstimate& estimate = server_.bandwidth_estimator.GetEstimate();
   const TimePoint now = server_.runtime.GetTime();
   // Most written bytes are forwarded, and so use the outgoing link too.
   const uint64_t other_bytes =
@@ -89,12 +102,15 @@ void CacheService::UpdateLimits(uint64_t bandwidth, bool is_repair_active) {
   const double other_rate =
       static_cast<double>(other_bytes - std::exchange(sampled_other_bytes_, other_bytes)) /
       ToSeconds(now - std::exchange(sample_time_, now));
-  const auto link_rate = static_cast<double>(bandwidth);
+  const auto link_rate = static_cast<double>(estimate.host_share);
   const double client_rate = is_repair_active
-                                 ? static_cast<double>(GetGuaranteedClientRate(bandwidth))
+                                 ? static_cast<double>(GetGuaranteedClientRate(estimate.host_share))
                                  : kPayloadFraction * link_rate;
-  cache_rate_ =
-      std::max(client_rate - kOtherTrafficFactor * other_rate, kMinCacheFraction * link_rate);
+  double rate = client_rate - kOtherTrafficFactor * other_rate;
+  if (estimate.uplink_utilization >= kMinFullUplinkUtilization) {
+    rate = std::min(rate, static_cast<double>(estimate.available_rate));
+  }
+  cache_rate_ = std::max(rate, kMinCacheFraction * link_rate);
   // More copies need more fetches, which would delay a repair from the same replicas.
   redirects_first_copies_ = !is_repair_active && cache_rate_ < kMinUnimpairedFraction * client_rate;
   fetch_pacer_.SetLimit(

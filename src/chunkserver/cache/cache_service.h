@@ -28,10 +28,11 @@ class CacheService {
                                                     const RequestContext& context,
                                                     bool accepts_redirect);
 
-  // Call periodically, with the lower of this server's shares of its link and of the rack's uplink.
-  void UpdateLimits(uint64_t bandwidth, bool is_repair_active);
+  // Call after each update of the server's bandwidth estimate.
+  void UpdateLimits(bool is_repair_active);
 
  private:
+  bool ShouldRedirect(DemandTracker::Popularity popularity) const;
   // Returns nullopt for a request that is to be redirected, and so must not queue.
   std::optional<AdmissionPool> SelectPool(const proto::ReadCacheRequest& request);
   Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadCache(
@@ -41,20 +42,20 @@ class CacheService {
   ServerContext& server_;
   BlockCache cache_;
   DemandTracker demand_;
-  // The popular bytes that this server has sent as the holder of a replica.
+  // The bytes of popular blocks that this server has sent as the holder of a replica.
   DecayingSum replica_served_bytes_;
   // The requests of ReadCache that were not redirected.
   DecayingSum admitted_bytes_;
-  uint64_t bandwidth_;
+  bool is_repair_active_ = false;
   // Paces ReadCache, so that it takes only what other traffic leaves.
   double cache_rate_;
   RateLimiter pacer_;
   // Paces the popular bytes that cache servers fetch from here.
   RateLimiter fetch_pacer_;
-  // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
   bool redirects_first_copies_ = false;
   // The replies that wait for `pacer_`.
   uint64_t paced_bytes_ = 0;
+  // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
   uint64_t cache_served_bytes_ = 0;
   uint64_t sampled_other_bytes_ = 0;
   TimePoint sample_time_;

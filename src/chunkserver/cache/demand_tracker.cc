@@ -24,13 +24,12 @@ bool DemandTracker::Demand::AddReader(uint64_t connection_id) {
   return is_popular;
 }
 
-bool DemandTracker::RecordRead(TimePoint now, ChunkId chunk_id, uint64_t offset,
-                               uint64_t connection_id) {
-  if (GetDemand(now, chunk_id, offset).AddReader(connection_id)) {
-    popular_chunks_[chunk_id] = now + kGenerationDuration;
-  }
+DemandTracker::Popularity DemandTracker::RecordRead(TimePoint now, ChunkId chunk_id,
+                                                    uint64_t offset, uint64_t connection_id) {
+  const bool is_block_popular = GetDemand(now, chunk_id, offset).AddReader(connection_id);
+  if (is_block_popular) popular_chunks_[chunk_id] = now + kGenerationDuration;
   const auto chunk = popular_chunks_.find(chunk_id);
-  return chunk != popular_chunks_.end() && now < chunk->second;
+  return {is_block_popular, chunk != popular_chunks_.end() && now < chunk->second};
 }
 
 DemandTracker::Demand& DemandTracker::GetDemand(TimePoint now, ChunkId chunk_id, uint64_t offset) {

@@ -17,9 +17,14 @@ namespace rackfs {
 // Thread ownership: not thread-safe.
 class DemandTracker {
  public:
-  // Returns true if the chunk is popular: within the last second, one of its blocks was read by a
-  // third connection.
-  bool RecordRead(TimePoint now, ChunkId chunk_id, uint64_t offset, uint64_t connection_id);
+  struct Popularity {
+    // Two other connections have read the block.
+    bool is_block_popular = false;
+    // That was true for a read of the chunk within the last second.
+    bool is_chunk_popular = false;
+  };
+
+  Popularity RecordRead(TimePoint now, ChunkId chunk_id, uint64_t offset, uint64_t connection_id);
 
   // The result is valid until the next call.
   DecayingSum& GetServedBytes(TimePoint now, ChunkId chunk_id, uint64_t offset) {

@@ -7,7 +7,11 @@
 namespace rackfs {
 namespace {
 
-// Since the last redirect or cache hit.
+// A miss crosses the network twice, so a file stays popular only with this many hits for each.
+constexpr int kMissPenalty = 4;
+constexpr int kMaxHitBalance = 4 * kMissPenalty;
+
+// Since the last reply of a cache server.
 constexpr Duration kPopularityLifetime = 3s;
 constexpr Duration kRouteLifetime = 10s;
 constexpr Duration kAvoidanceTime = 10s;
@@ -31,14 +35,22 @@ bool IsServerFailure(const absl::Status& status) {
 
 }  // namespace
 
-void CacheReader::MarkPopular(FileId file_id) {
-  RemoveExpiredEntries();
-  popular_files_[file_id] = runtime_.GetTime() + kPopularityLifetime;
+void CacheReader::RecordReply(FileId file_id, bool is_cache_hit) {
+  Popularity& popularity = popular_files_[file_id];
+  popularity.hit_balance =
+      std::clamp(popularity.hit_balance + (is_cache_hit ? 1 : -kMissPenalty), 0, kMaxHitBalance);
+  popularity.expiry = runtime_.GetTime() + kPopularityLifetime;
 }
 
 bool CacheReader::IsPopular(FileId file_id) const {
   const auto file = popular_files_.find(file_id);
-  return file != popular_files_.end() && runtime_.GetTime() < file->second && AcceptsRedirects();
+  return file != popular_files_.end() && file->second.hit_balance > 0 &&
+         runtime_.GetTime() < file->second.expiry && AcceptsRedirects();
+}
+
+bool CacheReader::HasRoute(ChunkId chunk_id) const {
+  const auto route = routes_.lower_bound({chunk_id, 0, 0});
+  return route != routes_.end() && std::get<0>(route->first) == chunk_id;
 }
 
 Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
@@ -115,7 +127,7 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadFromServer(const Read& read
   if (reply.ok()) {
     VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id, request.offset(),
                                           request.length());
-    if (reply->header.is_cache_hit()) MarkPopular(read.file_id);
+    RecordReply(read.file_id, reply->header.is_cache_hit());
     if (!range.data.empty()) co_return range;
     error = absl::UnavailableError("a cached block is damaged: address=" + address);
   }
@@ -129,9 +141,8 @@ void CacheReader::RemoveExpiredEntries() {
   const TimePoint now = runtime_.GetTime();
   if (now < next_expiry_check_time_) return;
   next_expiry_check_time_ = now + kExpiryCheckInterval;
-  const auto has_expired = [now](const auto& entry) { return entry.second <= now; };
-  std::erase_if(popular_files_, has_expired);
-  std::erase_if(avoided_servers_, has_expired);
+  std::erase_if(popular_files_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  std::erase_if(avoided_servers_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(routes_, [now](const auto& entry) { return entry.second->expiry <= now; });
 }
 

@@ -13,9 +13,10 @@
 
 namespace rackfs {
 
-// Reads popular files from the chunkservers that cache them. A file is popular from a redirect by
-// one of its replicas until its reads stop hitting the caches. After a failure other than an
-// overload, the caller reads the replicas instead. See journal/popular-files.md.
+// Reads popular files from the chunkservers that cache them. A file is popular while most of the
+// reads that its replicas have redirected, and of those that follow, hit the caches. After a
+// failure other than an overload, the caller reads the replicas instead. See
+// journal/popular-files.md.
 //
 // Thread ownership: belongs to `runtime`. Lifetime: must outlive Runtime::Shutdown().
 class CacheReader {
@@ -33,8 +34,9 @@ class CacheReader {
   // False for a while after the masters have named no cache servers, or those have all failed.
   bool AcceptsRedirects() const { return runtime_.GetTime() >= disabled_until_; }
 
-  void MarkPopular(FileId file_id);
   bool IsPopular(FileId file_id) const;
+  // True if this client has recently read `chunk_id` from cache servers.
+  bool HasRoute(ChunkId chunk_id) const;
 
   // Returns a nonempty verified prefix of the range.
   Task<absl::StatusOr<VerifiedRange>> ReadPrefix(Read read);
@@ -49,6 +51,13 @@ class CacheReader {
     TimePoint expiry;
   };
 
+  struct Popularity {
+    // Rises with each cache hit and falls with each miss.
+    int hit_balance = 0;
+    TimePoint expiry;
+  };
+
+  void RecordReply(FileId file_id, bool is_cache_hit);
   // The result has a response. `read` must outlive the task.
   Task<std::shared_ptr<const Route>> ResolveRoute(const Read& read);
   // `read` must outlive the task.
@@ -61,8 +70,8 @@ class CacheReader {
   MasterClient& masters_;
   TimePoint disabled_until_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
+  std::map<FileId, Popularity> popular_files_;
   // The values are expiries.
-  std::map<FileId, TimePoint> popular_files_;
   std::map<Address, TimePoint> avoided_servers_;
   // By the chunk id, chunk offset and length of the extent.
   std::map<std::tuple<ChunkId, uint64_t, uint64_t>, std::shared_ptr<Route>> routes_;

@@ -150,12 +150,15 @@ Task<absl::StatusOr<HedgedReadResult>> ReadWithHedges(ClientContext& context, Re
                                                       std::vector<size_t> order,
                                                       const bool& is_cancelled) {
   CacheReader& cache_reader = context.cache_reader;
-  if (!cache_reader.IsPopular(read.file_id) || order.empty()) {
+  // A crowd moves on to the next chunk together. A new request for another chunk is unrelated.
+  const bool expects_cache_hit =
+      cache_reader.IsPopular(read.file_id) &&
+      (read.is_continuation || cache_reader.HasRoute(read.extent->extent().chunk_id()));
+  if (!expects_cache_hit || order.empty()) {
     read.accepts_redirect = cache_reader.AcceptsRedirects();
     HedgedRead hedged_read(context, read, order);
     absl::StatusOr<HedgedReadResult> result = co_await hedged_read.RunAttempts(is_cancelled);
     if (!IsRedirect(result.status())) co_return result;
-    cache_reader.MarkPopular(read.file_id);
   }
   absl::StatusOr<VerifiedRange> range = co_await cache_reader.ReadPrefix(
       {read.file_id, read.extent, read.chunk_range, read.deadline});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <random>
 
 #include "protocol/signed_message.h"
@@ -55,15 +56,19 @@ void CacheLocator::AddServers(FileId file_id, proto::LocateCacheServersResponse&
   const size_t server_count = servers.GetServerCount();
   const size_t candidate_count = std::min(server_count, kMaxServerCount);
   const size_t first_index = std::mt19937_64(file_id)() % server_count;
+  // Round N has the Nth candidate of each rack, so that consecutive segments use different uplinks.
+  std::map<RackIndex, size_t> counts_by_rack;
+  std::multimap<size_t, const ServerRecord*> candidates_by_round;
   for (size_t step = 0; step < candidate_count; ++step) {
     // Neighbors in the table often share a rack, so the candidates span all of it.
     const auto index = static_cast<ServerIndex>(
         (first_index + step * server_count / candidate_count) % server_count);
     const ServerRecord& server = servers.GetServer(index);
     if (!server.is_dead && !server.is_removed && !chunk_locator_.IsServerSilent(index)) {
-      response.add_addresses(server.address);
+      candidates_by_round.emplace(counts_by_rack[server.rack_index]++, &server);
     }
   }
+  for (const auto& [round, server] : candidates_by_round) response.add_addresses(server->address);
   if (response.addresses_size() < kMinServerCount) response.clear_addresses();
 }
 
