@@ -4,11 +4,11 @@ import os
 import random
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 from typing import IO, Any
 
-from local_cluster import GIB, MIB
+from disk_meter import DiskMeter
+from local_cluster import GIB
 from operations import Operation, parse_operations, summarize_operations
 from shaped_cluster import raise_priority
 from storage_system import FILES_PER_TEAM, StorageSystem
@@ -21,6 +21,12 @@ def get_machine_cpu_seconds() -> float:
     return (user + nice + system + interrupt + soft_interrupt) / os.sysconf("SC_CLK_TCK")
 
 
+def get_process_cpu_seconds(pid: int) -> float:
+    """Includes the threads that have ended. The process must not have been reaped."""
+    user, system = map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])
+    return (user + system) / os.sysconf("SC_CLK_TCK")
+
+
 class ClientLoad:
     """Runs from its construction until stop_load(), with a process for each host and options."""
 
@@ -29,9 +35,11 @@ class ClientLoad:
         self.system = system
         self.operations: list[Operation] = []
         self.processes: list[tuple[subprocess.Popen[bytes], IO[str]]] = []
-        self.start_statistics = system.disks.read_statistics()
+        self.disk_meter = DiskMeter(system)
         self.start_cpu_seconds = get_machine_cpu_seconds()
-        self.start_time = time.time()
+        self.server_start_cpu_seconds = {pid: get_process_cpu_seconds(pid)
+                                         for pids in system.list_server_pids().values()
+                                         for pid in pids}
         configs = {host: list(map(str, system.list_client_configs(host))) for host, _ in options}
         for host, host_options in options:
             output = tempfile.TemporaryFile("w+")
@@ -49,7 +57,10 @@ class ClientLoad:
         for process, _ in self.processes:
             assert process.stdin is not None
             process.stdin.close()
+        role_cpu_seconds = {"client": 0.0}
         for process, output in self.processes:
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+            role_cpu_seconds["client"] += get_process_cpu_seconds(process.pid)
             assert process.wait() == 0, f"the load program exited with {process.returncode}"
             with output:
                 output.seek(0)
@@ -57,32 +68,12 @@ class ClientLoad:
         byte_count = sum(operation.byte_count for operation in self.operations
                          if operation.kind != "progress")
         cpu_seconds = get_machine_cpu_seconds() - self.start_cpu_seconds
+        for role, pids in self.system.list_server_pids().items():
+            role_cpu_seconds[role] = sum(
+                get_process_cpu_seconds(pid) - self.server_start_cpu_seconds[pid] for pid in pids)
+        gib_count = max(byte_count, 1) / GIB
         return {**summarize_operations(self.operations),
-                "machine_cpu_seconds_per_gib": round(cpu_seconds * GIB / max(byte_count, 1), 1),
-                **self.summarize_disks()}
-
-    def summarize_disks(self) -> dict[str, Any]:
-        seconds = time.time() - self.start_time
-        disks = [{key: value - self.start_statistics[disk][key] for key, value in values.items()}
-                 for disk, values in self.system.disks.read_statistics().items()
-                 if disk.host.get_rack() != self.system.lost_rack]
-        totals = {key: sum(disk[key] for disk in disks) for key in disks[0]}
-        busy_fractions = [disk["busy_seconds"] / seconds for disk in disks]
-        user_bytes = dict.fromkeys(("read_bytes", "written_bytes"), 0)
-        for operation in self.operations:
-            if operation.kind in ("read", "cat"):
-                user_bytes["read_bytes"] += operation.byte_count
-            elif operation.kind != "progress":
-                user_bytes["written_bytes"] += round(
-                    self.system.write_amplification * operation.byte_count)
-        read_rate, write_rate = ((totals[key] - byte_count) / seconds / 1e6
-                                 for key, byte_count in user_bytes.items())
-        seek_count = totals["read_seek_count"] + totals["write_seek_count"]
-        return {"disk_busy_min_mean_max": [round(fraction, 2) for fraction in (
-                    min(busy_fractions), sum(busy_fractions) / len(disks), max(busy_fractions))],
-                # Scrub, repair and journals. A negative read rate indicates cache hits.
-                "background_read_write_mb_per_second": [round(read_rate), round(write_rate)],
-                # Repair reads what it writes. The rest includes hedged reads.
-                "scrub_mb_per_second_per_disk": round((read_rate - write_rate) / len(disks), 1),
-                "mib_per_seek": round((totals["read_bytes"] + totals["written_bytes"])
-                                      / MIB / max(seek_count, 1), 2)}
+                "machine_cpu_seconds_per_gib": round(cpu_seconds / gib_count, 1),
+                "role_cpu_seconds_per_gib": {role: round(seconds / gib_count, 2)
+                                             for role, seconds in role_cpu_seconds.items()},
+                **self.disk_meter.summarize_usage(self.operations)}

@@ -100,10 +100,23 @@ class RackfsSystem(StorageSystem):
     def is_scrub_overdue(self) -> bool:
         return b"scrub is overdue" in self.cluster.try_command("status").stdout
 
+    def list_server_pids(self) -> dict[str, list[int]]:
+        return {role: [node.pid for node in self.cluster.get_nodes(role=role) if node.pid]
+                for role in ("master", "chunkserver")}
+
+    def wait_for_parity(self) -> None:
+        deadline = time.monotonic() + MAX_REPAIR_SECONDS
+        while self.cluster.try_command("wait-healthy", "--encoded", "--for=0s",
+                                       "--timeout=10s").returncode != 0:
+            assert time.monotonic() < deadline, f"encoding does not end: {self.describe_parity()}"
+
     def describe_parity(self) -> Report:
         parity = self.cluster.get_report("status").get("parity", {})
         counts = [parity.get("stripes", 0), parity.get("pending_stripes", 0)]
-        return {"committed_pending_stripe_counts": counts} if any(counts) else {}
+        if not any(counts):
+            return {}
+        return {"committed_pending_stripe_counts": counts,
+                "gb_with_parity": round(parity["bytes_with_parity"] / 1e9, 1)}
 
     def convert_files(self, byte_count: int) -> Report:
         start_time = time.monotonic()
@@ -151,6 +164,7 @@ class RackfsSystem(StorageSystem):
                     racks[chunk_id].add(disk.host.get_rack())
                     sealed_lengths[chunk_id] = int(fields[0])
         # Nothing is deleted after a conversion, so the files that no extent names are parity.
+        # Otherwise they may belong to an aborted stripe, so lost parity does not extend the bound.
         if not self.is_cold:
             lost_chunk_ids &= {
                 extent["chunk_id"] for entry in self.cluster.get_report("ls", "-r", "/")

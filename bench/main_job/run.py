@@ -7,6 +7,7 @@ Needs root and install.sh; see docs/performance.md."""
 import argparse
 import contextlib
 import json
+import math
 import os
 import random
 import signal
@@ -22,6 +23,7 @@ from ceph_system import CephSystem, raise_aio_limit  # noqa: E402
 from client_load import ClientLoad  # noqa: E402
 from command_load import CommandLoad  # noqa: E402
 from delay_line import delay_clients  # noqa: E402
+from disk_meter import DiskMeter  # noqa: E402
 from encoding_progress import observe_encoding  # noqa: E402
 from hardware import REQUEST_BYTES, EmulatedDisks, Hardware  # noqa: E402
 from interfaces import INTERFACES, InterfaceTransfers  # noqa: E402
@@ -45,6 +47,9 @@ CLIENT_LINK_FACTOR = 10
 # On nearly empty disks, a shorter period would saturate the few that hold data.
 MIN_SCRUB_PERIOD_SECONDS = 60
 SMALL_APPEND_BYTES = 64 * KIB
+# One server reads a stripe twice, which takes 40 s with members of this size, and 20 minutes with
+# full chunks.
+ENCODED_FILE_BYTES = 8 * MIB
 # The target of the scenario "cold", which is 80% of its roofline.
 MIN_COLD_REPAIR_RATE = 48e6
 # The number of a rack is one byte of its hosts' addresses.
@@ -69,6 +74,7 @@ def estimate_mean_disk_bytes(hardware: Hardware, arguments: argparse.Namespace) 
     The scrub rate is proportional to them, and on a full disk they would hardly grow."""
     rack_count = hardware.topology.rack_count
     file_bytes: int = MIB * (arguments.file_mib * FILE_COUNT * needs_team_files(arguments)
+                             + arguments.encoded_mib
                              + arguments.one_file_mib * arguments.one_file
                              * len(arguments.interfaces)
                              + arguments.hot_file_mib * bool(arguments.hot_readers))
@@ -130,6 +136,8 @@ class Trial:
             self.load_one_file("hot", hot_file_bytes, 1, "--create=0")
             yield {"phase": f"{reader_count} readers of one file", **self.load_one_file(
                 "hot", hot_file_bytes, reader_count, "--transfers=1")}
+        if self.arguments.encoded_mib:
+            self.create_encoded_files()
         if needs_team_files(self.arguments):
             yield {"phase": "store", **self.create_files()}
         for specification in self.arguments.transfers:
@@ -139,7 +147,7 @@ class Trial:
         if needs_rack_loss(self.arguments):
             yield from self.lose_rack(self.arguments.degraded)
         if self.arguments.cold:
-            yield {"phase": "read all files", **self.transfer_all_files("read")}
+            yield {"phase": "read all files", **self.transfer_all_files("read", self.file_bytes)}
 
     def load_one_file(self, name: str, file_bytes: int, process_count: int, action: str) -> Report:
         options = [f"--file-prefix={name}", "--read-fraction=1", action]
@@ -161,15 +169,23 @@ class Trial:
             for interface in interfaces:
                 yield from INTERFACES[interface](transfers)
 
-    def transfer_all_files(self, action: str) -> Report:
-        report = ClientLoad(self.system, self.file_bytes, [
-            (host, [f"--{action}=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts))))])
+    def transfer_all_files(self, action: str, file_bytes: int, prefix: str = "") -> Report:
+        report = ClientLoad(self.system, file_bytes, [
+            (host, [f"--{action}=" + ",".join(map(str, range(index, FILE_COUNT, len(self.hosts)))),
+                    *[f"--file-prefix={prefix}"] * bool(prefix)])
             for index, host in enumerate(self.hosts)]).stop_load()
         assert report["failed_count"] == 0, f"a transfer failed: action={action} report={report}"
         return report
 
+    def create_encoded_files(self) -> None:
+        """The clients of each batch end their sessions, which seals their chunks."""
+        for index in range(math.ceil(self.arguments.encoded_mib * MIB
+                                     / (FILE_COUNT * ENCODED_FILE_BYTES))):
+            self.transfer_all_files("create", ENCODED_FILE_BYTES, f"encoded{index}-")
+        self.system.wait_for_parity()
+
     def create_files(self) -> Report:
-        report = self.transfer_all_files("create")
+        report = self.transfer_all_files("create", self.file_bytes)
         if self.arguments.cold:
             byte_count = FILE_COUNT * self.file_bytes
             report |= self.system.convert_files(byte_count)
@@ -238,14 +254,20 @@ class Trial:
         # The meter recognizes only the repair traffic of rackfs.
         meter = TrafficMeter(self.system.network) if isinstance(self.system, RackfsSystem) else None
         time.sleep(WARM_UP_SECONDS)
+        parity = self.system.describe_parity()
         fault_time = time.time()
         self.system.cut_rack_power(rack)
         time.sleep(DEAD_TIMEOUT_SECONDS)
+        disk_meter = DiskMeter(self.system)
         while not self.system.is_repaired(rack):
             assert time.time() < fault_time + MAX_REPAIR_SECONDS, "the repair does not end"
             time.sleep(1)
         repair_seconds = time.time() - fault_time
         report = load.stop_load()
+        if isinstance(load, ClientLoad):
+            report["disks_while_copying"] = disk_meter.summarize_usage([
+                operation for operation in load.operations
+                if operation.start_time > disk_meter.start_time])
         if meter:
             report["peak_repair_link_share"] = round(
                 meter.stop_sampling().find_peak_repair_share()[0], 3)
@@ -253,6 +275,7 @@ class Trial:
         copy_seconds = (lost_bytes / MIN_COLD_REPAIR_RATE if self.arguments.cold
                         else self.system.hardware.compute_copy_bound_seconds(lost_bytes))
         return report | {
+            "parity_before_fault": parity,
             "p50_p99_max_ms_while_copying": summarize_latencies([
                 operation for operation in load.operations if operation.start_time
                 > fault_time + DEAD_TIMEOUT_SECONDS + WARM_UP_SECONDS]).get("all"),
@@ -296,6 +319,8 @@ def parse_arguments() -> argparse.Namespace:
         help="store the files with RS(12,6), which needs ten racks, and offer only reads")
     add("--observe-encoding", action="store_true",
         help="report the rate and the backlog of parity in each step")
+    add("--encoded-mib", type=int, default=0,
+        help="first store this much in files of 8 MiB, and wait until their stripes are committed")
     add("--leader-rack", action="store_true", help="lose the rack of the leader of rackfs")
     add("--step-seconds", type=float, default=30, help="length of a phase or step")
     add("--runs", type=int, default=1, help="runs of each system")

@@ -69,6 +69,13 @@ class StorageSystem(abc.ABC):
         """Returns False for a system that does not scrub in this benchmark."""
         return False
 
+    def list_server_pids(self) -> dict[str, list[int]]:
+        """Returns the running processes of each role, or nothing if they are not tracked."""
+        return {}
+
+    def wait_for_parity(self) -> None:
+        """Has no effect on a system that adds no parity."""
+
     def describe_parity(self) -> Report:
         """Returns the progress of the encoding, or nothing for a system that adds no parity."""
         return {}

@@ -41,6 +41,9 @@ def format_summary_line(report: Report) -> str:
         fields.append(f"rss={report['peak_memory_mib']}MiB")
     if "committed_pending_stripe_counts" in report:
         fields.append("stripes={}+{}".format(*report["committed_pending_stripe_counts"]))
+    if parity := report.get("parity_before_fault"):
+        fields.append("before-fault={}+{}".format(*parity["committed_pending_stripe_counts"])
+                      + f"({parity['gb_with_parity']}GB)")
     if "space_factor" in report:
         fields.append(f"space={report['space_factor']}")
     if "conversion_mb_per_second" in report:
