@@ -5,11 +5,14 @@
 #include <functional>
 #include <iterator>
 #include <optional>
+#include <utility>
 
 #include "common/crc32c.h"
 
 namespace rackfs {
 namespace {
+
+constexpr uint64_t kMinBulkReadBytes = 512 * kKiB;
 
 // Returns the consecutive blocks from `offset` towards `end` that one disk read should cover. The
 // bound on that read matters for tiny records, whose padding far exceeds their data.
@@ -27,12 +30,17 @@ std::vector<Block> PlanRead(const ReplicaIndex& index, uint64_t offset, uint64_t
   return blocks;
 }
 
+// Returns the offset of the header of the record that `block` begins, or else that of `block`.
+uint64_t FindOffsetWithHeader(const ReplicaIndex& index, const Block& block) {
+  const Record& record = index.GetRecords()[index.FindRecord(block.chunk_offset)];
+  return record.chunk_offset == block.chunk_offset ? record.file_offset : block.file_offset;
+}
+
 // Verifies `blocks` up to the first damaged one, and returns their bytes within [offset, end).
 // Moves data within `sectors` only to close the gap between records.
-BlockRange ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors, uint64_t offset,
-                         uint64_t end) {
+BlockRange ExtractBlocks(const std::vector<Block>& blocks, const Buffer& sectors,
+                         uint64_t sectors_offset, uint64_t offset, uint64_t end) {
   BlockRange range;
-  const uint64_t sectors_offset = RoundDownToSector(blocks.front().file_offset);
   const uint64_t data_start =
       blocks.front().file_offset - sectors_offset + (offset - blocks.front().chunk_offset);
   uint64_t data_end = data_start;
@@ -63,17 +71,28 @@ Task<absl::StatusOr<BlockRange>> ReadBlocks(const ReplicaFile& replica, uint64_t
   const uint64_t end = std::min(offset + length, replica.length);
   BlockRange range;
   std::vector<Buffer> parts;
+  // With the headers between them, the reads of consecutive ranges are contiguous, and share one
+  // seek in whichever order they reach the device.
+  bool includes_header = length >= kMinBulkReadBytes && context.priority == IoPriority::kClient &&
+                         replica.device.GetQueue().GetScheduler().IsSpinning();
   while (offset < end) {
     const std::vector<Block> blocks = PlanRead(replica.index, offset, end);
     if (blocks.empty()) break;
-    const uint64_t file_offset = RoundDownToSector(blocks.front().file_offset);
+    const uint64_t file_offset =
+        RoundDownToSector(includes_header ? FindOffsetWithHeader(replica.index, blocks.front())
+                                          : blocks.front().file_offset);
     const uint64_t file_end = RoundUpToSector(blocks.back().GetFileEnd());
     CO_ASSIGN_OR_RETURN(
         const Buffer sectors,
         co_await replica.device.ReadSectors(*replica.file, file_offset, file_end - file_offset,
                                             context, replica.bad_sectors.get()));
+    // The read ends at an unreadable header, although the blocks may be intact.
+    if (std::exchange(includes_header, false) &&
+        file_offset + sectors.size() <= blocks.front().file_offset) {
+      continue;
+    }
     const BlockRange part = co_await replica.device.GetChecksumExecutor().RunWork(
-        sectors.size(), std::bind_front(ExtractBlocks, blocks, sectors, offset, end));
+        sectors.size(), std::bind_front(ExtractBlocks, blocks, sectors, file_offset, offset, end));
     std::ranges::copy(part.block_lengths, std::back_inserter(range.block_lengths));
     std::ranges::copy(part.block_crc32cs, std::back_inserter(range.block_crc32cs));
     parts.push_back(part.data);

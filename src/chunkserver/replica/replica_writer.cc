@@ -18,8 +18,8 @@ constexpr size_t kMaxBatchPartCount = 512;
 // The time for which a batch waits for the next frame of a burst, which shares busy links.
 constexpr Duration kMaxFrameInterval = 250ms;
 
-// A preallocation is at most this multiple of the file's size, and of the size that amortizes a
-// seek. Without it, concurrent replicas interleave on the disk. See journal/few-seeks.md.
+// A preallocation is at most this multiple of the file's size. Without it, concurrent replicas
+// interleave on the disk, and each transfer across its end costs a seek. See journal/few-seeks.md.
 constexpr uint64_t kPreallocationFactor = 8;
 constexpr uint64_t kMinPreallocatedFileBytes = 2 * kMiB;
 
@@ -271,8 +271,13 @@ Task<> ReplicaWriter::PreallocateSpace(uint64_t file_offset, uint64_t file_end) 
   if (!space.ok() || space->available_bytes <= space->capacity_bytes / kCapacityDivisor) co_return;
   const uint64_t spare_bytes = space->available_bytes - space->capacity_bytes / kCapacityDivisor;
   const uint64_t start = std::max(file_offset, replica_->preallocated_end);
+  // Allows for one header for each block.
+  const uint64_t remaining_bytes = capacity_bytes_ - std::min(capacity_bytes_, written_length_);
+  const uint64_t remaining_file_bytes =
+      remaining_bytes / kBlockBytes * (kSectorBytes + kBlockBytes);
   replica_->preallocated_end =
-      file_end + std::min(kPreallocationFactor * unit_bytes, spare_bytes / kFreeSpaceDivisor);
+      file_end + std::min({kPreallocationFactor * file_end, spare_bytes / kFreeSpaceDivisor,
+                           remaining_file_bytes});
   // After a failure, the write allocates its own space or reports the error.
   (co_await device_.Run(replica_->file->Preallocate(start, replica_->preallocated_end - start)))
       .IgnoreError();

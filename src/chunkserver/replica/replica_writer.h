@@ -48,6 +48,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // Charges the disk time of later writes to `team_id`.
   void SetTeam(TeamId team_id) { team_id_ = team_id; }
 
+  // No space is preallocated for data beyond this chunk offset.
+  void SetCapacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+
   // Call after Append(). If `has_more_frames`, a write that is too short to amortize a seek waits
   // briefly for the next append.
   void ExpectFrames(bool has_more_frames);
@@ -107,6 +110,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // The records of the running write.
   std::vector<QueuedRecord> batch_;
   TeamId team_id_ = 0;
+  uint64_t capacity_bytes_ = kMaxChunkBytes;
   // The next batch. Its length grows while it waits in the scheduler.
   IoRequest next_write_;
   TimePoint batch_deadline_ = TimePoint::min();

@@ -47,11 +47,43 @@ TEST_F(SpinningDiskTest, EverySealReleasesThePreallocatedSpace) {
       chunk_capacity_ = is_full ? 3 * kMiB : kMaxChunkBytes;
       const TestChunk chunk = WriteChunk({&first_}, MakeChunk(3 * kMiB), kMiB);
       if (has_crashed) CyclePower(first_);
-      EXPECT_GT(first_.disk->GetPreallocatedBytes(), chunk.data.size());
+      EXPECT_GT(first_.disk->GetPreallocatedBytes(), is_full ? 0 : chunk.data.size());
       EXPECT_EQ(Await(Seal(first_, chunk)), kOk);
       EXPECT_EQ(first_.disk->GetPreallocatedBytes(), 0);
       EXPECT_EQ(Await(Verify(first_, chunk)), kOk);
     }
+  }
+}
+
+TEST_F(SpinningDiskTest, PreallocationGrowsWithTheFileUpToAFullReplica) {
+  chunk_capacity_ = 256 * kMiB;
+  WriteChunk({&first_}, MakeChunk(40 * kMiB), kMaxFrameBytes);
+  EXPECT_GT(first_.disk->GetPreallocatedBytes(), chunk_capacity_ - 40 * kMiB);
+  EXPECT_LT(first_.disk->GetPreallocatedBytes(), chunk_capacity_);
+}
+
+TEST_F(SpinningDiskTest, BulkReadsOfConsecutiveRecordsAreContiguous) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(4 * kMiB), kMiB);
+  const auto measure_read_bytes = [&](uint64_t offset, uint64_t length) {
+    const uint64_t initial_bytes = first_.disk->GetCounters().read_bytes;
+    EXPECT_EQ(Await(Read(first_, chunk.id, offset, length)).value(),
+              chunk.data.substr(offset, length));
+    return first_.disk->GetCounters().read_bytes - initial_bytes;
+  };
+  EXPECT_EQ(measure_read_bytes(kMiB, kMiB), kSectorBytes + kMiB);
+  EXPECT_EQ(measure_read_bytes(2 * kMiB, kMiB), kSectorBytes + kMiB);
+  EXPECT_EQ(measure_read_bytes(3 * kMiB, kBlockBytes), kBlockBytes);
+}
+
+TEST_F(SpinningDiskTest, BulkReadSkipsAnUnreadableHeader) {
+  const TestChunk chunk = WriteChunk({&first_}, MakeChunk(2 * kMiB), kMiB);
+  ASSERT_OK(
+      first_.disk->SetFileFaults(first_.FindReplicaPath(chunk),
+                                 {.unreadable_offset = kSectorBytes + kMiB, .failure_delay = 2s}));
+  timeout_ = 60s;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_OK_AND_ASSIGN(const std::string data, Await(Read(first_, chunk.id, kMiB, kMiB)));
+    EXPECT_TRUE(data == chunk.data.substr(kMiB));
   }
 }
 

@@ -170,6 +170,7 @@ absl::StatusOr<std::shared_ptr<ReplicaWriter>> QueueFrame(
                        grant.chunk_id(), offset,
                        grant.has_open_log_index() ? grant.open_log_index() : UINT64_MAX));
   writer->SetTeam(position.team_id);
+  writer->SetCapacity(grant.offset() + grant.length());
   RETURN_IF_ERROR(writer->Append(offset, request.payload, checksums, std::move(ticket)));
   if (offset + request.payload.size() == grant.offset() + grant.length()) writer->AppendIndex();
   writer->ExpectFrames(request.header.has_more_frames());
