@@ -2,6 +2,7 @@
 #include <map>
 
 #include "metadata/metadata_state.h"
+#include "runtime/synchronization.h"
 #include "simulation/harness/control_fixture.h"
 
 namespace rackfs {
@@ -31,6 +32,19 @@ class MassRestartTest : public ControlTest {
       GetWorld().RunFor(100ms);
     }
     return GetWorld().GetTime() - start_time;
+  }
+
+  // Expects that no disk has over twice its share of the ends of the files "/fileN".
+  void ExpectLastExtentsAreSpread(size_t file_count) {
+    std::map<DiskId, size_t> replica_counts;
+    for (size_t index = 0; index < file_count; ++index) {
+      const std::string path = absl::StrFormat("/file%d", index);
+      const FileLayout layout = client_.RunTask(client_.core->LocateFile(path)).value();
+      for (const auto& replica : layout.extents.back().replicas) ++replica_counts[replica.disk_id];
+    }
+    for (const auto& [disk_id, replica_count] : replica_counts) {
+      EXPECT_LE(replica_count, 2 * kReplicaCount * file_count / SelectNodes().size());
+    }
   }
 };
 
@@ -116,17 +130,42 @@ TEST_F(MassRestartTest, OpenChunksLeaveTheFirstRacksWhenTheOthersReturn) {
   GetWorld().RunFor(2s);
   write_to_all_files("after");
 
-  std::map<DiskId, size_t> replica_counts;
   for (size_t index = 0; index < kWriterCount; ++index) {
     ASSERT_OK(client_.RunTask(writers[index]->Close({})));
     const std::string path = absl::StrFormat("/file%d", index);
     EXPECT_EQ(client_.RunTask(client_.core->ReadFile(path)).value().GetView(), "before,after");
-    const FileLayout layout = client_.RunTask(client_.core->LocateFile(path)).value();
-    for (const auto& replica : layout.extents.back().replicas) ++replica_counts[replica.disk_id];
   }
-  for (const auto& [disk_id, replica_count] : replica_counts) {
-    EXPECT_LE(replica_count, 2 * kReplicaCount * kWriterCount / options_.rack_count);
+  ExpectLastExtentsAreSpread(kWriterCount);
+}
+
+TEST_F(MassRestartTest, WritersThatWaitForARestartDoNotAllUseTheFirstServers) {
+  constexpr size_t kWriterCount = 60;
+  seed_ = GTEST_FLAG_GET(random_seed);
+  options_.rack_count = 10;
+  options_.chunkservers_per_rack = 1;
+  options_.master.chunk_bytes = kMaxChunkBytes;
+  options_.master.control.dead_timeout = 1min;
+  StartCluster(1);
+  const Nodes nodes = SelectNodes();
+  CutPower(nodes);
+  GetWorld().RunFor(5s);
+  std::vector<Promise<absl::StatusOr<FileInfo>>> writes;
+  writes.reserve(kWriterCount);
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    const ClientNode client = cluster_->StartClient(absl::StrFormat("writer%d", index));
+    const std::string path = absl::StrFormat("/file%d", index);
+    writes.push_back(StartTask(client.process->GetRuntime(),
+                               client.core->WriteFile({.path = path}, Buffer::CopyFrom(path))));
   }
+
+  StartNodes({nodes.begin(), nodes.begin() + 3});
+  GetWorld().RunFor(2s);
+  StartNodes({nodes.begin() + 3, nodes.end()});
+
+  ASSERT_TRUE(GetWorld().RunUntil(
+      [&] { return std::ranges::all_of(writes, [](const auto& write) { return write.IsSet(); }); },
+      3s));
+  ExpectLastExtentsAreSpread(kWriterCount);
 }
 
 }  // namespace

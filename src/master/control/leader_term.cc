@@ -72,6 +72,7 @@ absl::StatusOr<std::array<DiskId, kReplicaCount>> LeaderTerm::ChoosePlacement(
     std::span<const DiskId> avoided_disk_ids, const std::string& writer_rack) {
   RETURN_IF_ERROR(CheckAdmitsCommands(context_.GetRestoreState()));
   RETURN_IF_ERROR(context_.GetState().CheckNotFrozen());
+  RETURN_IF_ERROR(allocation_gate_.AdmitPlacement(context_.GetTime()));
   DiskList avoided_disks;
   for (const DiskId id :
        avoided_disk_ids.first(std::min(avoided_disk_ids.size(), kMaxAvoidedDiskCount))) {
@@ -252,6 +253,11 @@ void LeaderTerm::ExamineChunk(ChunkId chunk_id) {
 }
 
 void LeaderTerm::ExamineDisk(DiskIndex disk) {
+  // The catalog of a new term is incomplete, but a returning disk shows that a restart continues.
+  const DiskCatalog& catalog = context_.GetCatalog();
+  if (is_ready_ ? !catalog.AcceptsNewChunks() : catalog.GetDisk(disk).is_reconciling) {
+    allocation_gate_.RecordOutage(context_.GetTime());
+  }
   tracker_.ExamineDisk(disk);
   safety_census_.ExamineDisk(disk);
   reconciler_.ExamineDisk(disk);

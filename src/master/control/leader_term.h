@@ -13,6 +13,7 @@
 #include "master/control/inventory/seal_confirmer.h"
 #include "master/control/parity_census.h"
 #include "master/control/placement/active_copysets.h"
+#include "master/control/placement/allocation_gate.h"
 #include "master/control/placement/rebalancer.h"
 #include "master/control/placement/writable_space.h"
 #include "master/control/repair/rate_queue.h"
@@ -106,6 +107,7 @@ class LeaderTerm final : public ClusterObserver {
   BlockedDeletionCounter blocked_deletions_{context_, deletion_checker_};
   PlacementPolicy placement_;
   ActiveCopysets active_copysets_{context_.GetCatalog(), placement_};
+  AllocationGate allocation_gate_{context_.GetCatalog()};
   StripeSpreadTracker stripe_spreads_{context_};
   BandwidthBudget budget_;
   Scrubber scrubber_;
