@@ -31,6 +31,9 @@ constexpr int kSourceRoundCount = 8;
 constexpr int kExploringRoundCount = 6;
 constexpr int kDestinationRoundCount = 3;
 constexpr double kUnchangedDiskPenalty = 1.2;
+// If the copies divide evenly between the sources, only a long chain of changes may even them out.
+constexpr int kSmallPlanSearchCount = 4;
+constexpr size_t kMaxSmallPlanCopyCount = 512;
 
 // A round compares about this many destinations in all, which bounds the time for which a plan
 // occupies the event loop of the leader. A large plan has many racks, so few choices even them out.
@@ -124,6 +127,27 @@ class CopyPlanner {
 
  private:
   void ChooseSources() {
+    std::vector<PlannedCopy> best_copies;
+    double min_seconds = std::numeric_limits<double>::infinity();
+    const int search_count = copies_.size() <= kMaxSmallPlanCopyCount ? kSmallPlanSearchCount : 1;
+    for (int search = 0; search < search_count; ++search) {
+      SearchSources();
+      double seconds = 0;
+      for (const PlannedCopy& copy : copies_) {
+        seconds = std::max(seconds, loads_.GetMaxSeconds(copy.resources));
+      }
+      if (seconds >= min_seconds) continue;
+      min_seconds = seconds;
+      best_copies = copies_;
+    }
+    for (const PlannedCopy& copy : std::exchange(copies_, std::move(best_copies))) {
+      loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));
+    }
+    for (const PlannedCopy& copy : copies_) loads_.AddBytes(copy.resources, copy.byte_count);
+  }
+
+  // Continues from the present sources.
+  void SearchSources() {
     for (int round = 0; round < kSourceRoundCount; ++round) {
       for (PlannedCopy& copy : copies_) {
         loads_.AddBytes(copy.resources, -static_cast<double>(copy.byte_count));

@@ -1,6 +1,7 @@
 #include "master/control/repair/repair_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -432,6 +433,19 @@ TEST(ShortRepairTest, MeetsTheBoundWithAFewLostChunksForEachOfTwoHundredUplinks)
   EXPECT_EQ(result.unrepaired_count, 0);
   EXPECT_LT(result.peak_utilization, kBackgroundBandwidthFraction);
   EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.min_seconds);
+}
+
+TEST(ShortRepairTest, PlanAlmostAlwaysFindsTheMostEvenChoiceOfSources) {
+  constexpr double kCopySeconds = 4 * kMiB / (BandwidthBudget::kLinkFraction * 5e6);
+  ClusterModel::Options options = {.rack_sizes = std::vector<size_t>(6, 2),
+                                   .bandwidths = {.host_bandwidth = 5'000'000}};
+  int uneven_plan_count = 0;
+  for (options.seed = 1; options.seed <= 1000; ++options.seed) {
+    const ClusterModel::RepairResult result = ClusterModel(options).RepairLostRack(60, 1, 4 * kMiB);
+    const double min_copy_count = std::ceil(result.min_seconds / result.chunk_copy_seconds - 1e-6);
+    if (result.seconds > (min_copy_count + 0.5) * kCopySeconds) ++uneven_plan_count;
+  }
+  EXPECT_LE(uneven_plan_count, 6);
 }
 
 struct RackLoss {
