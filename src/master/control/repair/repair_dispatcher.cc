@@ -130,10 +130,12 @@ Task<> RepairDispatcher::RunPass() {
 RepairScheduler::RateFractions RepairDispatcher::GetRateFractions() const {
   const proto::BackgroundPolicy& policy = context_.GetState().GetBackgroundPolicy();
   const double repair = GetRateFraction(policy.has_repair_rate(), policy.repair_rate());
-  if (dependencies_.monitor.IsRepairHeld()) return {repair, 0, 0, 0, 0, repair};
+  // These attempts mostly time out, and would keep the whole rate of a destination until then.
+  const double lost_chunk = repair / 2;
+  if (dependencies_.monitor.IsRepairHeld()) return {repair, 0, 0, 0, 0, lost_chunk};
   const double move = GetRateFraction(policy.has_rebalance_rate(), policy.rebalance_rate());
   if (is_rebuild_waiting_) return {repair, repair, move, 0, 0, 0};
-  return {repair, repair, move, move, move, repair};
+  return {repair, repair, move, move, move, lost_chunk};
 }
 
 void RepairDispatcher::BeginTask(const RepairTask& task) {

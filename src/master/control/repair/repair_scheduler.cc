@@ -90,7 +90,9 @@ double RepairScheduler::EstimateRateFraction(const RepairTask& task,
   // No task is slower than this, relative to the fraction at its creation.
   double estimate = std::min(1.0, static_cast<double>(task.bytes_per_second) /
                                       GetMinCapacity(task.resources) / kLowMinRateFraction);
-  for (const double fraction : rate_fractions) {
+  // That of a lost chunk is lower under every policy.
+  for (const double fraction :
+       std::span(rate_fractions).first(static_cast<size_t>(RepairPriority::kLostChunk))) {
     if (fraction > 0) estimate = std::min(estimate, fraction);
   }
   return estimate;
