@@ -83,6 +83,8 @@ current product.
 - [Pacing repairs at the chunkserver](repair-pacing.md)
 - [Repair on links that clients saturate](repair-on-congested-links.md)
 - [Repair on FIFO links without help from the network](repair-on-fifo-links.md)
+- [The rate of the clients' limit beside a repair](client-limit-rate.md)
+- [Short repairs at the full count, and the margin of the plan](repair-plan-size.md)
 - [The main job on oversubscribed uplinks](oversubscribed-uplinks.md)
 - [Salvaging intact data](salvage.md)
 - [One rule for leaving a stripe](stripe-release.md)

@@ -37,7 +37,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "gateway_with_many_teams_runs_out_of_descriptors.py",
     "large_requests_are_not_refused.py",
     "lossy_links_slow_repair.py",
-    "one_background_copy_slows_all_clients.py",
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
