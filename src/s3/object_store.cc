@@ -13,17 +13,31 @@
 namespace rackfs::s3 {
 namespace {
 
-absl::StatusOr<ContentDigest> ComputeRangeDigest(Context& context, const FileInfo& file,
-                                                 FileRange range, Algorithm algorithm) {
+// The limit of one copy or part in S3, which clients expect to be read within their timeout.
+constexpr uint64_t kMaxVerifiedCopyBytes = 5 * kGiB;
+
+absl::Status ReadRange(Context& context, const FileInfo& file, FileRange range,
+                       absl::FunctionRef<void(const Buffer&)> visit_block) {
   RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(range.length)));
   ASSIGN_OR_RETURN(const ReadStream stream,
                    context.client.OpenReadStream(FileReference::FromId(file.file_id), range).Get());
-  ContentHasher hasher({algorithm});
   for (;;) {
     ASSIGN_OR_RETURN(const Buffer block, stream.ReadNext().Get());
-    if (block.empty()) return MakeContentDigest(hasher.FinishDigests(), algorithm);
-    hasher.AddBlock(block);
+    if (block.empty()) return absl::OkStatus();
+    visit_block(block);
   }
+}
+
+// The masters learn of damage only from a read or a scrub, so a copy, which moves no data, could
+// replace a readable object with an unreadable one.
+absl::Status CheckReplacementIsReadable(Context& context, const FileInfo& source, FileRange range) {
+  if (range.length == 0 || range.length > kMaxVerifiedCopyBytes) return absl::OkStatus();
+  const absl::StatusOr<FileInfo> replaced =
+      context.client.GetFileInfo(context.request.object.GetPath()).Get();
+  if (!replaced.ok())
+    return IsMissingEntry(replaced.status()) ? absl::OkStatus() : replaced.status();
+  if (replaced->is_directory || replaced->file_id == source.file_id) return absl::OkStatus();
+  return ReadRange(context, source, range, [](const Buffer&) {});
 }
 
 }  // namespace
@@ -114,11 +128,13 @@ absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& so
   }
   if (!algorithm ||
       (digest.HasMd5() && digest.checksum && digest.checksum->algorithm == algorithm)) {
+    RETURN_IF_ERROR(TreatMissingAsChanged(CheckReplacementIsReadable(context, source, range)));
     return digest;
   }
-  absl::StatusOr<ContentDigest> result = ComputeRangeDigest(context, source, range, *algorithm);
-  RETURN_IF_ERROR(TreatMissingAsChanged(result.status()));
-  return result;
+  ContentHasher hasher({*algorithm});
+  RETURN_IF_ERROR(TreatMissingAsChanged(
+      ReadRange(context, source, range, [&](const Buffer& block) { hasher.AddBlock(block); })));
+  return MakeContentDigest(hasher.FinishDigests(), *algorithm);
 }
 
 absl::StatusOr<std::optional<Algorithm>> FindRequestedAlgorithm(const Request& request) {

@@ -49,7 +49,8 @@ absl::StatusOr<WrittenContent> WritePayload(Context& context, const FileWriter& 
                                             std::optional<Algorithm> default_algorithm = {});
 
 // Returns the digest for a copy of `range` of `source`. Reads the data only if `algorithm` requests
-// a checksum that is not stored, and returns ErrorReason::kFileChanged if it has been purged.
+// a checksum that is not stored, or if the request's key names another object. Returns
+// ErrorReason::kFileChanged if the data has been purged.
 absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& source,
                                             FileRange range, std::optional<Algorithm> algorithm);
 

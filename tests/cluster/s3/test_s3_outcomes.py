@@ -14,6 +14,7 @@ import pytest
 
 from local_cluster import KIB, MIB, CommandLine, generate_bytes, wait_until
 from s3_gateway import Gateway, read_response
+from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
 
 SMALL_CLUSTER = ("--racks=3", "--chunkservers-per-rack=1")
 
@@ -57,6 +58,28 @@ def test_upload_with_the_most_headers_can_be_completed(s3, bucket, expect_error)
         s3.create_multipart_upload(**name, Metadata=metadata)
     del metadata["0"]
     s3.complete_multipart_upload(**start_upload(s3, bucket, Metadata=metadata))
+
+
+@pytest.mark.parametrize("is_multipart", [False, True])
+def test_copy_of_unnoticed_damage_replaces_nothing(cluster, is_multipart):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
+    cluster.run_command("mkdir", "/bucket")
+    cluster.write_file("/bucket/source", CONTENT)
+    cluster.write_file("/bucket/destination", b"readable")
+    for replica_file in cluster.wait_for_sealed_replicas("/bucket/source", DAMAGED_OFFSET):
+        flip_bit(replica_file, DAMAGED_OFFSET)
+
+    with Gateway(cluster) as gateway:
+        target = "/bucket/destination"
+        if is_multipart:
+            upload = gateway.create_client().create_multipart_upload(Bucket="bucket",
+                                                                     Key="destination")
+            target += f"?partNumber=1&uploadId={upload['UploadId']}"
+        status, _ = gateway.send_request("PUT", target, b"",
+                                         {"x-amz-copy-source": "/bucket/source"})
+
+    assert status == 500
+    assert cluster.read_file("/bucket/destination") == b"readable"
 
 
 def test_copy_of_lost_data_replaces_nothing(cluster):
