@@ -395,8 +395,8 @@ class MirrorPass {
   // A later snapshot of the previous source keeps most files, and a mistyped path does not.
   absl::Status CheckDisplacement(uint64_t displaced_count, uint64_t file_count,
                                  SourceRecord record) const {
-    return CheckMassDeletion({source_.path, destination_.path, record,
-                              source_.directory.file_count > 0, file_count, displaced_count});
+    return CheckMassDeletion({source_.path, destination_.path, record, source_.directory.file_count,
+                              file_count, displaced_count});
   }
 
   SourceRecord GetSourceRecord() const {

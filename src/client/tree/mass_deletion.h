@@ -21,15 +21,17 @@ struct PlannedDisplacement {
   std::string destination_path;
   SourceRecord source_record = SourceRecord::kNone;
   // A new file system has a directory, so only files count.
-  bool has_source_files = false;
+  uint64_t source_file_count = 0;
   uint64_t destination_file_count = 0;
   // The files of the destination that would be deleted or replaced.
   uint64_t displaced_file_count = 0;
+  // The paths at which both have a file. Needed only without a record.
+  uint64_t common_file_count = 0;
 };
 
 // Returns FailedPrecondition if over half of the files of the destination would be displaced, and
 // the source is evidently not theirs: the record names another one, or there is no record and the
-// source has no file.
+// source has no file, or almost none of the paths of a destination that is not small.
 absl::Status CheckMassDeletion(const PlannedDisplacement& displacement);
 
 }  // namespace rackfs

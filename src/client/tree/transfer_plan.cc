@@ -28,7 +28,10 @@ class TransferPlanner final : public TreePairVisitor {
              VisitDeletedEntry(pair, ancestors_.back().is_deleted_early);
     }
     has_source_entries_ |= !pair.path.empty();
-    has_source_files_ |= !IsDirectory(pair.source);
+    if (!IsDirectory(pair.source)) {
+      ++source_file_count_;
+      if (pair.destination != nullptr && !IsDirectory(pair.destination)) ++common_file_count_;
+    }
     if (pair.destination == nullptr || IsDirectory(pair.source) == IsDirectory(pair.destination)) {
       return VisitCopiedEntry(pair);
     }
@@ -59,7 +62,8 @@ class TransferPlanner final : public TreePairVisitor {
   }
 
   bool HasSourceEntries() const { return has_source_entries_; }
-  bool HasSourceFiles() const { return has_source_files_; }
+  uint64_t GetSourceFileCount() const { return source_file_count_; }
+  uint64_t GetCommonFileCount() const { return common_file_count_; }
   uint64_t GetDestinationFileCount() const { return destination_file_count_; }
   TransferPlan TakePlan() { return std::move(plan_); }
 
@@ -175,7 +179,8 @@ class TransferPlanner final : public TreePairVisitor {
   TransferPlan plan_;
   std::vector<Ancestor> ancestors_;
   bool has_source_entries_ = false;
-  bool has_source_files_ = false;
+  uint64_t source_file_count_ = 0;
+  uint64_t common_file_count_ = 0;
   uint64_t destination_file_count_ = 0;
 };
 
@@ -216,9 +221,10 @@ absl::StatusOr<TransferPlan> PlanTransfer(const TreeReader& source, const TreeRe
   if (!planner.HasSourceEntries()) deleted_file_count = plan.late_deletions.size();
   RETURN_IF_ERROR(CheckMassDeletion({.source_path = source.GetFullPath(""),
                                      .destination_path = destination.GetFullPath(""),
-                                     .has_source_files = planner.HasSourceFiles(),
+                                     .source_file_count = planner.GetSourceFileCount(),
                                      .destination_file_count = planner.GetDestinationFileCount(),
-                                     .displaced_file_count = deleted_file_count}));
+                                     .displaced_file_count = deleted_file_count,
+                                     .common_file_count = planner.GetCommonFileCount()}));
   for (const PlannedCopy& copy : plan.copies) plan.total_bytes += copy.transferred_bytes;
   return plan;
 }

@@ -18,6 +18,19 @@ def test_source_with_only_directories_deletes_nothing(trees):
     assert trees.read_destination() == {"file": b"1"}
 
 
+def test_unrelated_source_deletes_only_after_a_copy_without_the_option(trees):
+    source_files = {f"photo{index}": b"1" for index in range(11)} | {"README": b"same"}
+    destination_files = {f"reel{index}": b"2" for index in range(10)} | {"README": b"same"}
+    trees.write_source(source_files)
+    trees.write_destination(destination_files)
+
+    assert "has only 1 of the 12 files" in trees.get_error("--delete")
+    assert trees.read_destination() == destination_files
+    for options in (), ("--delete",):
+        trees.cluster.run_command(*trees.get_arguments(*options))
+    assert trees.read_destination() == source_files
+
+
 def test_empty_source_deletes_no_directory(trees):
     trees.write_destination({"inbox": None})
 
