@@ -6,11 +6,10 @@
 
 **Cause.** The cold stripe stays while the lost file exists, and the rebuilder used only that stripe.
 
-**Fix.** A rebuild uses whichever stripe of the chunk can decode it.
+**Fix.** A rebuild uses whichever stripe of the chunk can decode it, and so does a degraded read. The first fix covered only the rebuild. Its script then passed whenever the rebuild preceded the read.
 
-**Options.** Counting the member in both stripes would also correct the reports and degraded reads, but changes every count of absent members.
-Until its rebuild has ended, such a chunk is therefore unreadable and reported as unavailable or lost.
+**Options.** Counting the member in both stripes would also correct `status`, but changes every count of absent members. Until its rebuild has ended, `status` therefore counts such a chunk as unavailable or lost.
 
-**Test.** `AbsentMemberTest.SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStandardStripe`.
+**Test.** `AbsentMemberTest.SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStandardStripe` and `SurvivorOfAnUndecodableColdStripeIsReadFromItsStandardStripe`.
 
 **Cost.** None known.

@@ -99,6 +99,17 @@ void ChunkLocator::LocateExtents(const proto::LookupExtents& request,
         }
         const Stripe* stripe = FindDecodingStripe(stripes, chunk_id);
         ExamineStripe(*stripe, include_details, extent);
+        // The survivors of an undecodable cold stripe get a standard one.
+        if (const Stripe* standard_stripe = stripes.FindCommittedStripe(chunk_id);
+            standard_stripe != nullptr && standard_stripe != stripe) {
+          proto::LocatedExtent alternative = extent;
+          alternative.clear_has_damaged_members();
+          ExamineStripe(*standard_stripe, include_details, alternative);
+          if (alternative.parity_state() < extent.parity_state()) {
+            stripe = standard_stripe;
+            extent = std::move(alternative);
+          }
+        }
         // A report lists only replicas.
         if (is_requested || !include_details) decoded_stripe = stripe;
       } else if (include_details && is_examinable) {

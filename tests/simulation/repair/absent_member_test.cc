@@ -217,6 +217,23 @@ TEST_F(AbsentMemberTest, SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStanda
       [&] { return std::ranges::any_of(ListHolders(chunk_id), &ServerNode::IsRunning); }));
 }
 
+TEST_F(AbsentMemberTest, SurvivorOfAnUndecodableColdStripeIsReadFromItsStandardStripe) {
+  StartColdCluster();
+  CutPower(ListMemberServers(7));
+  const ChunkId chunk_id = GetColdStripe().GetDataChunkIds().back();
+  const std::vector<ChunkId> chunk_ids = ListChunkIds();
+  const uint64_t offset = (std::ranges::find(chunk_ids, chunk_id) - chunk_ids.begin()) * kMiB;
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetState().GetStripes().FindCommittedStripe(chunk_id) != nullptr; }));
+  SetRepairRate(0);
+
+  CutPower(ListHolders(chunk_id));
+
+  ASSERT_OK_AND_ASSIGN(const Buffer bytes,
+                       client_.RunTask(client_.core->ReadFile("/data/file", {offset, kMiB})));
+  EXPECT_TRUE(bytes.GetView() == content_.GetView().substr(offset, kMiB));
+}
+
 TEST_F(AbsentMemberTest, ZoneThatIsDownCanBeDrainedAlthoughItsStripesFitNowhereElse) {
   options_.rack_count = 9;
   options_.zone_count = 3;
