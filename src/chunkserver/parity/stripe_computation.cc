@@ -52,7 +52,8 @@ class StripeComputation {
   Task<absl::StatusOr<Semaphore::Permit>> AllocateParity() {
     parity_.resize(request_.stripe().parity_count());
     const uint64_t bytes = parity_.size() * (request_.length() + kSectorBytes);
-    CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(bytes, SpaceUse::kOrdinary));
+    // The encoder stores all parity members first, but a purge may free only one chunk on a disk.
+    CO_RETURN_IF_ERROR(disk_.monitor.ReserveSpace(bytes, SpaceUse::kCompaction));
     Semaphore::Permit permit = co_await disk_.repair_buffers.Acquire(bytes, deadline_);
     if (!permit) co_return absl::DeadlineExceededError("deadline passed before the encoding");
     for (Buffer& buffer : parity_) buffer = Buffer::Allocate(request_.length());

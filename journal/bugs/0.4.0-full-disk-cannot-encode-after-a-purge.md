@@ -1,0 +1,13 @@
+# A full cluster could not encode in the space that a purge had freed
+
+**Found by** a model that tested the rule for leaving a stripe.
+
+**How it showed.** In two of seven runs of its script, over 20 files stayed without parity after the purge of one.
+
+**Cause.** The encoder stores both parity members on its own disk first. The purge freed one chunk on most disks, so each job failed with `disk is full`.
+
+**Fix.** Like a compaction, the encoder may use half of the reserve.
+
+**Test.** `StripeReleaseTest.DiskWithOneFreedChunkCanEncodeBothParityMembers`.
+
+**Still open.** The disk needs two chunks beside half of its reserve. `purge_in_a_full_cluster_removes_parity_for_ever` now fills the disks further, and shows that.
