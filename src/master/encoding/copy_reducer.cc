@@ -18,6 +18,17 @@ constexpr size_t kDisksPerJob = 16;
 constexpr size_t kMinJobCount = 2;
 constexpr size_t kMaxJobCount = 256;
 
+// True if a member that keeps three copies lacks one, and so counts on the copies of the others.
+bool HasDependentMember(const LeaderContext& context, const Stripe& stripe,
+                        const proto::ReduceCopies& reduction) {
+  return std::ranges::any_of(stripe.GetDataChunkIds(), [&](ChunkId chunk_id) {
+    const ChunkRecord& record = *context.GetChunks().FindChunk(chunk_id);
+    return !record.is_single_copy && record.referenced_bytes > 0 &&
+           std::ranges::count(reduction.chunk_ids(), chunk_id) == 0 &&
+           ListGoodDisks(context, chunk_id).size() < kReplicaCount;
+  });
+}
+
 }  // namespace
 
 Task<> CopyReducer::ReduceContinuously() {
@@ -88,7 +99,8 @@ absl::StatusOr<proto::ReduceCopies> CopyReducer::PlanReduction(StripeId stripe_i
   for (const DiskIndex disk : ChooseKeptDisks(stripe)) {
     reduction.add_verified_disk_ids(context_.GetDiskId(disk));
   }
-  if (!ValidateReduction(state, reduction, time_unix_ms).ok()) {
+  if (HasDependentMember(context_, stripe, reduction) ||
+      !ValidateReduction(state, reduction, time_unix_ms).ok()) {
     return absl::UnavailableError("members of their stripes must be repaired or moved");
   }
   return reduction;
@@ -142,6 +154,9 @@ Task<> CopyReducer::ReduceStripe(proto::ReduceCopies reduction) {
     if (NeedsReduction(reduction.stripe_id(), chunk_id))
       command.mutable_reduce_copies()->add_chunk_ids(chunk_id);
   }
+  stripe = context_.GetState().GetStripes().FindStripe(reduction.stripe_id());
+  if (stripe == nullptr || HasDependentMember(context_, *stripe, command.reduce_copies()))
+    co_return;
   const int chunk_count = command.reduce_copies().chunk_ids_size();
   static auto& reductions = GetCounter("rackfs_master_reduced_chunks_total",
                                        "Chunks of cold stripes that were reduced to one copy");

@@ -78,6 +78,13 @@ bool AwaitsRebuild(LeaderTerm& term, std::span<const Stripe* const> stripes) {
   });
 }
 
+// True if a member has lost a healthy copy since its stripe was planned. The spread counts on it.
+bool LacksCopy(const LeaderContext& context, const Stripe& stripe) {
+  return std::ranges::any_of(stripe.chunk_ids, [&](ChunkId chunk_id) {
+    return ListGoodDisks(context, chunk_id).size() < kReplicaCount;
+  });
+}
+
 // Returns one command, or one for each stripe below feature level 5.
 absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
     LeaderTerm& term, const MasterSettings& settings,
@@ -102,6 +109,13 @@ absl::StatusOr<std::vector<proto::ClusterCommand>> BuildCommitCommands(
     storage_class = stripe->storage_class;
   }
   const auto replaced_stripes = ListReplacedStripes(state, storage_class, chunk_ids);
+  const auto lacks_copy = [&](const proto::CommitStripe& commit) {
+    return LacksCopy(term.GetContext(), *state.GetStripes().FindStripe(commit.stripe_id()));
+  };
+  if (storage_class == proto::STORAGE_CLASS_STANDARD && !replaced_stripes.empty() &&
+      std::ranges::any_of(commits, lacks_copy)) {
+    return absl::AbortedError("a member of a replacement lacks three healthy copies");
+  }
   ASSIGN_OR_RETURN(const proto::MemberRelease release,
                    PrepareRelease(term, replaced_stripes, chunk_ids));
   const bool holds_members = ShouldHoldMembers(

@@ -210,6 +210,98 @@ TEST_F(SpreadRetentionTest, MovesOfMembersWithThreeCopiesKeepTheirColdPositions)
   EXPECT_GT(harmful_count, 0U);
 }
 
+TEST_F(SpreadRetentionTest, SimultaneousMovesDoNotCountOnTheSurplusReplicasOfEachOther) {
+  SetTopology(7, 2);
+  StartCluster(8 * kDataCount);
+  CreateBackup("older");
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForColdStatus([](const proto::ColdStatus& cold) {
+    return cold.bytes_to_reduce() > 0 && cold.bytes_to_encode() + cold.stripes_to_spread() == 0;
+  }));
+  const auto term = cluster_->FindLeader()->master->GetController()->GetTerm().value();
+  const DiskCatalog& catalog = term->GetContext().GetCatalog();
+  using Moves = std::map<ChunkId, ReplicaMove>;
+  const auto has_positions = [&](const Stripe& stripe, const Moves& moves) {
+    ColdLayout layout(catalog, stripe);
+    return std::ranges::all_of(stripe.chunk_ids, [&](ChunkId chunk_id) {
+      DiskList disks = ListGoodDisks(term->GetContext(), chunk_id);
+      if (const auto move = moves.find(chunk_id); move != moves.end())
+        std::ranges::replace(disks, move->second.source, move->second.destination);
+      return layout.AddMember(disks);
+    });
+  };
+  // Returns two moves within a rack, of which the stripe allows only one.
+  const auto find_conflict = [&](const Stripe& stripe) {
+    std::vector<Moves::value_type> allowed_moves;
+    for (const ChunkId chunk_id : stripe.GetDataChunkIds()) {
+      for (const DiskIndex source : ListGoodDisks(term->GetContext(), chunk_id)) {
+        for (const DiskIndex destination : catalog.GetWritableDisks()) {
+          const Moves::value_type move = {chunk_id, {source, destination}};
+          if (destination == source ||
+              catalog.GetDisk(destination).rack != catalog.GetDisk(source).rack ||
+              !has_positions(stripe, {move})) {
+            continue;
+          }
+          for (const auto& other_move : allowed_moves) {
+            if (!has_positions(stripe, {move, other_move})) return Moves{move, other_move};
+          }
+          allowed_moves.push_back(move);
+        }
+      }
+    }
+    return Moves();
+  };
+  std::map<StripeId, Stripe> stripes;
+  for (const ChunkId chunk_id : ListChunkIds())
+    stripes.emplace(FindColdStripe(chunk_id)->stripe_id, *FindColdStripe(chunk_id));
+  for (const auto& [stripe_id, stripe] : stripes) {
+    for (const auto& [chunk_id, move] : find_conflict(stripe))
+      term->GetTracker().RequestMove(chunk_id, move);
+  }
+  ASSERT_FALSE(term->GetTracker().GetMoves().empty());
+
+  for (int step = 0; step < 200; ++step) {
+    GetWorld().RunFor(50ms);
+    for (const auto& [stripe_id, stripe] : stripes) ASSERT_TRUE(has_positions(stripe, {}));
+  }
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.chunks().surplus() == 0; }));
+}
+
+TEST_F(SpreadRetentionTest, MovesDoNotCountOnTheReplicasOfASilentRack) {
+  options_.master.control.dead_timeout = 10min;
+  StartCluster(60);
+  ASSERT_TRUE(WaitForSpread());
+  CutPower(SelectNodes("chunkserver3-"));
+  GetWorld().RunFor(15s);
+  const auto term = cluster_->FindLeader()->master->GetController()->GetTerm().value();
+  const LeaderContext& context = term->GetContext();
+  const auto is_fatal = [&](ChunkId chunk_id, const DiskList& lost_disks) {
+    const auto is_lost = [&](DiskIndex disk) { return std::ranges::count(lost_disks, disk) > 0; };
+    return std::ranges::count_if(GetState().GetStripes().FindCommittedStripe(chunk_id)->chunk_ids,
+                                 [&](ChunkId member_id) {
+                                   return member_id == chunk_id ||
+                                          std::ranges::all_of(ListGoodDisks(context, member_id),
+                                                              is_lost);
+                                 }) > 2;
+  };
+
+  size_t harmful_count = 0;
+  for (const ChunkId chunk_id : ListChunkIds()) {
+    const DiskList disks = ListGoodDisks(context, chunk_id);
+    if (disks.size() < kReplicaCount || is_fatal(chunk_id, disks)) continue;
+    for (const DiskIndex destination : context.GetCatalog().GetWritableDisks()) {
+      const DiskList kept_disks = {disks[0], disks[1]};
+      const std::vector<DiskList> choices = {{disks[0], disks[1], destination}, disks};
+      if (!is_fatal(chunk_id, choices.front())) continue;
+      ++harmful_count;
+      ASSERT_FALSE(term->GetStripeSpreads().KeepsSpread(chunk_id, kept_disks, destination));
+      ASSERT_EQ(term->GetStripeSpreads().ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices),
+                disks);
+    }
+  }
+  EXPECT_GT(harmful_count, 0U);
+}
+
 TEST_F(SpreadRetentionTest, StandardStripesCountAHostAsOneServer) {
   SetTopology(5, 4);
   ShareHosts();

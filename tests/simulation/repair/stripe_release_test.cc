@@ -279,6 +279,79 @@ TEST_P(StripeReleaseTest, MembersOfARemovedStripeRegainParityInTheFreedSpace) {
   EXPECT_TRUE(WaitUntil([&] { return !LacksStripe(); }));
 }
 
+TEST_P(StripeReleaseTest, DiskWithOneFreedChunkCanEncodeBothParityMembers) {
+  options_.chunkserver.disk_reserve_bytes = kMiB;
+  StartWithFiles(0);
+  SetRebalanceRate(0);
+  for (int index = 0; index < 12; ++index) ASSERT_OK(WriteFile(GetPath(index)));
+  GetWorld().RunFor(15s);
+  for (const ServerNode* node : SelectNodes()) {
+    SimulatedDisk& disk = *node->disks.front();
+    disk.GetConditions().capacity_bytes = kFullDiskBytes;
+    disk.GetConditions().foreign_bytes = kFullDiskBytes - disk.GetUsedBytes() - 29 * kMiB / 10;
+  }
+  GetWorld().RunFor(5s);
+
+  SetRebalanceRate(1);
+
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.parity().stripes() > 0; }));
+}
+
+TEST_P(StripeReleaseTest, ReplacementIsNotCommittedWhileACopyOfAMemberIsSilent) {
+  UseSlowLinks();
+  options_.master.control.dead_timeout = 10min;
+  StartWithEncodedFiles(16);
+  const ChunkId chunk_id = chunk_ids_[GetPath(15)];
+  const StripeId stripe_id = GetState().GetStripes().FindCommittedStripe(chunk_id)->stripe_id;
+  for (int index = 0; index < 8; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitForPendingStripe());
+  const Stripe replacement = *GetState().GetStripes().FindPendingStripe(chunk_id);
+  std::set<ServerNode*> nodes;
+  for (const ChunkId id : replacement.GetDataChunkIds())
+    std::ranges::copy(ListHolders(id), std::inserter(nodes, nodes.end()));
+  for (const ChunkId id : replacement.GetParityChunkIds()) {
+    for (ServerNode* node : ListHolders(id)) nodes.erase(node);
+  }
+  ServerNode* const node = std::ranges::min(nodes, {}, &ServerNode::GetName);
+
+  CutPower({node});
+  GetWorld().RunFor(2min);
+
+  EXPECT_NE(GetState().GetStripes().FindStripe(stripe_id), nullptr);
+  StartNodes({node});
+  EXPECT_TRUE(WaitUntil([&] { return GetState().GetStripes().FindStripe(stripe_id) == nullptr; }));
+}
+
+TEST_P(StripeReleaseTest, ReductionWaitsForTheCopiesOfAMemberThatIsNotReduced) {
+  options_.master.control.dead_timeout = 10min;
+  options_.master.enable_parity = false;
+  StartWithFiles(12);
+  CreateBackup();
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitUntil([&] { return !LacksStripe(/*requires_cold=*/true); }));
+  const ChunkId chunk_id = chunk_ids_[GetPath(0)];
+  Nodes nodes = ListHolders(chunk_id);
+  for (const ChunkId id : FindColdStripe(chunk_id)->GetParityChunkIds())
+    std::erase(nodes, ListHolders(id).front());
+  nodes.resize(1);
+  CutPower(nodes);
+  GetWorld().RunFor(10s);
+  ASSERT_OK(client_.RunTask(client_.core->Rename(GetPath(0), "/standard")));
+  GetWorld().RunFor(30s);
+  const auto is_reduced = [&] {
+    return GetState().GetChunks().FindChunk(chunk_ids_[GetPath(1)])->is_single_copy;
+  };
+
+  CreateBackup("next");
+  GetWorld().RunFor(1min);
+
+  EXPECT_FALSE(is_reduced());
+  StartNodes(nodes);
+  GetWorld().RunFor(1min);
+  CreateBackup("last");
+  EXPECT_TRUE(WaitUntil(is_reduced)) << FetchStatus().cold().ShortDebugString();
+}
+
 TEST_P(StripeReleaseTest, PurgeMakesRoomWhileOnlyOneZoneHasSpace) {
   options_.rack_count = 7;
   options_.zone_count = 3;

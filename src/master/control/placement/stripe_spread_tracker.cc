@@ -20,6 +20,14 @@ constexpr size_t kWeakStripesPerRound = 256;
 constexpr size_t kDestinationsPerSource = 32;
 constexpr size_t kMaxSpacedDiskCount = 256;
 
+// True if a standard stripe can decode a member on `servers` after their loss. `other_members` has
+// only the healthy servers, because the spread counts on silent ones.
+bool SurvivesLoss(std::span<const ServerSet> other_members, const ServerSet& servers) {
+  return std::ranges::count_if(other_members, [&](const ServerSet& member) {
+           return std::ranges::includes(servers, member);
+         }) < static_cast<ptrdiff_t>(kStripeParityCount);
+}
+
 }  // namespace
 
 Task<> StripeSpreadTracker::Run() {
@@ -39,6 +47,7 @@ Task<> StripeSpreadTracker::Run() {
 }
 
 void StripeSpreadTracker::RecordChunkChange(ChunkId chunk_id, bool has_running_task) {
+  trims_.erase(chunk_id);
   if (const auto copy = copy_destinations_.find(chunk_id);
       copy != copy_destinations_.end() &&
       (!has_running_task ||
@@ -153,12 +162,16 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
   const StripeSpread target =
       stripe ? GetCapacity().GetTargetSpread(stripe->chunk_ids.size()) : StripeSpread::kNone;
   const ColdLayout cold_layout = GetColdLayout(chunk_id);
+  const std::vector<ServerSet> healthy_members =
+      stripe ? ListHealthyServerSets(*stripe, chunk_id) : std::vector<ServerSet>();
   return *std::ranges::max_element(choices, {}, [&](const DiskList& disks) {
-    const StripeSpread spread =
-        std::min(occupancy.RateMember(GetServerSet(context_.GetCatalog(), disks)), target);
+    const ServerSet servers = GetServerSet(context_.GetCatalog(), disks);
+    const StripeSpread spread = std::min(occupancy.RateMember(servers), target);
+    const bool is_decodable = SurvivesLoss(healthy_members, servers);
     // The single copies of a cold stripe depend on the position of each member.
     const bool has_cold_position = cold_layout.AllowsMember(disks);
-    if (ends_move || spread == target) return std::tuple(has_cold_position, spread, LogIndex{0});
+    if (ends_move || spread == target)
+      return std::tuple(has_cold_position, is_decodable, spread, LogIndex{0});
     // Other members with a surplus count on all their servers, which can make every choice appear
     // weak. The stripe had its spread before the latest return of a server.
     LogIndex latest_index = 0;
@@ -166,8 +179,36 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
       latest_index = std::max(latest_index,
                               context_.GetServers().GetServerOfDisk(disk).registration_log_index);
     }
-    return std::tuple(has_cold_position, spread, ~latest_index);
+    return std::tuple(has_cold_position, is_decodable, spread, ~latest_index);
   });
+}
+
+void StripeSpreadTracker::RecordTrim(ChunkId chunk_id, const DiskList& kept_disks) {
+  trims_[chunk_id] = kept_disks;
+}
+
+ReplicaList StripeSpreadTracker::ListKeptReplicas(ChunkId chunk_id) const {
+  ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
+  if (const auto trim = trims_.find(chunk_id); trim != trims_.end()) {
+    const auto is_trimmed = [&](Replica replica) {
+      return std::ranges::count(trim->second, DiskIndex{replica.disk_index}) == 0;
+    };
+    replicas.erase(std::ranges::remove_if(replicas, is_trimmed).begin(), replicas.end());
+  }
+  return replicas;
+}
+
+std::vector<ServerSet> StripeSpreadTracker::ListHealthyServerSets(const Stripe& stripe,
+                                                                  ChunkId chunk_id) const {
+  std::vector<ServerSet> members;
+  for (const ChunkId member_id : stripe.chunk_ids) {
+    if (member_id == chunk_id) continue;
+    const auto trim = trims_.find(member_id);
+    members.push_back(
+        GetServerSet(context_.GetCatalog(),
+                     trim != trims_.end() ? trim->second : ListGoodDisks(context_, member_id)));
+  }
+  return members;
 }
 
 bool StripeSpreadTracker::IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const {
@@ -199,7 +240,7 @@ ColdLayout StripeSpreadTracker::GetColdLayout(ChunkId chunk_id, DiskList* excess
   for (const ChunkId member_id : stripe->chunk_ids) {
     if (member_id == chunk_id) continue;
     DiskList disks;
-    for (const Replica& replica : context_.GetChunks().GetReplicas(member_id)) {
+    for (const Replica& replica : ListKeptReplicas(member_id)) {
       // A bad replica is repaired in place.
       if (catalog.GetDisk(replica.disk_index).IsMember()) {
         disks.push_back(DiskIndex{replica.disk_index});
@@ -238,7 +279,7 @@ StripeOccupancy StripeSpreadTracker::GetOccupancy(const Stripe& stripe, ChunkId 
   for (const ChunkId member_id : stripe.chunk_ids) {
     if (member_id == chunk_id) continue;
     DiskList disks;
-    for (const Replica& replica : context_.GetChunks().GetReplicas(member_id)) {
+    for (const Replica& replica : ListKeptReplicas(member_id)) {
       disks.push_back(DiskIndex{replica.disk_index});
     }
     const auto dead_disks = std::ranges::partition(disks, [&](DiskIndex disk) {
@@ -262,10 +303,16 @@ bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_dis
   if (!GetColdLayout(chunk_id).AllowsMember(disks)) return false;
   const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
-  return stripe == nullptr || GetOccupancy(*stripe, chunk_id)
-                                      .RateReplica(GetServerSet(catalog, kept_disks),
-                                                   catalog.GetDisk(destination).GetHost()) >=
-                                  GetCapacity().GetTargetSpread(stripe->chunk_ids.size());
+  if (stripe == nullptr) return true;
+  if (GetOccupancy(*stripe, chunk_id)
+          .RateReplica(GetServerSet(catalog, kept_disks), catalog.GetDisk(destination).GetHost()) <
+      GetCapacity().GetTargetSpread(stripe->chunk_ids.size())) {
+    return false;
+  }
+  // Otherwise the trim would keep the source. The target is lower while servers are full.
+  const std::vector<ServerSet> members = ListHealthyServerSets(*stripe, chunk_id);
+  return SurvivesLoss(members, GetServerSet(catalog, disks)) ||
+         !SurvivesLoss(members, GetServerSet(catalog, ListGoodDisks(context_, chunk_id)));
 }
 
 absl::Status StripeSpreadTracker::CheckReplacement(std::span<const ChunkId> data_chunk_ids,

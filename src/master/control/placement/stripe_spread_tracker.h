@@ -39,6 +39,7 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const override;
   DiskList ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
                            std::span<const DiskList> choices) const override;
+  void RecordTrim(ChunkId chunk_id, const DiskList& kept_disks) override;
 
   // The reference is valid until the next change of the disk catalog.
   const SpreadCapacity& GetCapacity() const;
@@ -79,6 +80,10 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
  private:
   // True if the next replica of the chunk is the one that counts for its cold stripe.
   bool IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const;
+  // Omits those that a proposed trim removes.
+  ReplicaList ListKeptReplicas(ChunkId chunk_id) const;
+  // Returns the servers of the good replicas on healthy disks, for each member but `chunk_id`.
+  std::vector<ServerSet> ListHealthyServerSets(const Stripe& stripe, ChunkId chunk_id) const;
   // Returns false if the term has ended.
   Task<bool> MeasureChangedStripes();
   void ScheduleShard(size_t shard_index);
@@ -91,6 +96,8 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   mutable std::optional<SpreadCapacity> capacity_;
   mutable uint64_t capacity_version_ = 0;
   absl::btree_map<ChunkId, DiskIndex> copy_destinations_;
+  // The disks that each proposed trim keeps.
+  absl::btree_map<ChunkId, DiskList> trims_;
   absl::btree_set<StripeId> changed_stripe_ids_;
   absl::btree_map<StripeId, StripeSpread> weak_stripes_;
   // Indexed by StripeSpread.

@@ -45,6 +45,10 @@ class SingleCopyAdvisor {
   // choice is the result of a move.
   virtual DiskList ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
                                    std::span<const DiskList> choices) const = 0;
+
+  // Reports a trim that is about to be proposed. Until the chunk changes, only `kept_disks` count
+  // for the other members of its stripes.
+  virtual void RecordTrim(ChunkId chunk_id, const DiskList& kept_disks) = 0;
 };
 
 }  // namespace rackfs

@@ -151,6 +151,19 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
   backoffs_.RecordFailure(chunk_id, *outcome, task);
 }
 
+bool RedundancyTracker::ReserveTrim(ChunkId chunk_id, const DiskList& kept_disks) {
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr ||
+      context_.GetState().GetStripes().ListStripesOfChunk(chunk_id).empty()) {
+    return true;
+  }
+  const std::optional<RepairRequest> request = ComputeAssessment(chunk_id).request;
+  if (!request || request->priority != RepairPriority::kTrim) return false;
+  const DiskList choices[] = {kept_disks, request->sources};
+  if (advisor_.ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices) != kept_disks) return false;
+  advisor_.RecordTrim(chunk_id, kept_disks);
+  return true;
+}
+
 uint32_t RedundancyTracker::GetCopyBytes(ChunkId chunk_id) const {
   const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
   if (record == nullptr) return 0;

@@ -49,6 +49,10 @@ class RedundancyTracker {
   void EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOutcome> outcome,
                const RepairTask& task);
 
+  // Call before the proposal of a trim. Returns false if the chunk's stripes have changed since it
+  // was planned, and other replicas than `kept_disks` should stay.
+  bool ReserveTrim(ChunkId chunk_id, const DiskList& kept_disks);
+
   // The bytes that a copy of the chunk is expected to read: its length, unless an attempt has found
   // a replica file of `file_bytes`, most of which is the padding of tiny appends.
   uint32_t GetCopyBytes(ChunkId chunk_id) const;

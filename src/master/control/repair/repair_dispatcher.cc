@@ -368,6 +368,11 @@ Task<> RepairDispatcher::TrimReplicas(RepairTask task) {
              result->at(chunk_id) == proto::REPLICA_OUTCOME_OK;
     });
     if (!is_verified || !context_.IsActive()) continue;
+    if (!task.request.trimmed_disks.empty() &&
+        !dependencies_.tracker.ReserveTrim(chunk_id, task.request.sources)) {
+      outcomes.erase(chunk_id);
+      continue;
+    }
     outcomes[chunk_id] = proto::REPLICA_OUTCOME_OK;
     for (const DiskIndex trimmed_disk : task.request.trimmed_disks) {
       proto::TrimReplicas::Item& item = *command.mutable_trim_replicas()->add_items();
