@@ -10,4 +10,4 @@
 
 **Test.** `test_logged_lifetime_protects_the_trash_across_a_restart` in `test_settings.py`.
 
-**Cost.** Scripts that shorten the lifetime need `--force`. A change in the configuration files is not checked.
+**Cost.** Scripts that shorten the lifetime need `--force`. A change in the configuration files has [its own fix](0.4.0-shorter-lifetime-in-files-purges-trash.md).

@@ -12,6 +12,7 @@ from botocore.exceptions import ClientError
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
+from mirrors import Mirror
 from mounts import open_descriptor
 from s3_gateway import Gateway
 from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
@@ -59,20 +60,45 @@ def test_tree_upload_does_not_recreate_a_removed_file(shared_cluster, directory,
     check_promise(shared_cluster.list_names(directory) == [], "the removed file has returned")
 
 
-def test_s3_copy_of_unnoticed_damage_replaces_nothing(cluster):
+def test_large_s3_copy_of_unnoticed_damage_replaces_nothing(cluster):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
     cluster.run_command("mkdir", "/bucket")
     cluster.write_file("/bucket/source", CONTENT)
     cluster.write_file("/bucket/destination", b"readable")
     for replica_file in cluster.wait_for_sealed_replicas("/bucket/source", DAMAGED_OFFSET):
         flip_bit(replica_file, DAMAGED_OFFSET)
+    cluster.run_command("truncate", "/bucket/source", "--size=6GiB")
 
     with Gateway(cluster) as gateway, suppress(ClientError):
         gateway.create_client().copy_object(Bucket="bucket", Key="destination",
                                             CopySource="bucket/source")
 
-    check_promise(cluster.try_command("cat", "/bucket/destination").stdout == b"readable",
+    check_promise(cluster.get_report("stat", "/bucket/destination")["size"] == len(b"readable"),
                   "the copy has replaced a readable object with an unreadable one")
+
+
+def test_wrong_source_deletes_no_small_directory(shared_cluster, directory, tmp_path):
+    trees = TreePair("get", shared_cluster, directory, tmp_path)
+    trees.write_source({"photo": b"1"})
+    trees.write_destination({"reel": b"2"})
+
+    shared_cluster.try_command(*trees.get_arguments("--delete"))
+
+    check_promise("reel" in trees.read_destination(), "the only copy of a file was deleted")
+
+
+def test_sync_with_a_failed_file_keeps_the_previous_instant(shared_cluster, directory, add_team):
+    team_name, _ = add_team()
+    shared_cluster.run_command("team", "quota", team_name, "--bytes=1MiB")
+    mirror = Mirror(shared_cluster, directory, shared_cluster, f"/{team_name}")
+    mirror.write_source_files({"index": b"first"})
+    mirror.run_sync()
+    mirror.write_source_files({"pack": bytes(2 * MIB), "index": b"second"})
+
+    assert "quota" in mirror.get_error()
+
+    check_promise(shared_cluster.read_file(f"/{team_name}/index") == b"first",
+                  "the destination has the new index without its pack")
 
 
 def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp_path,

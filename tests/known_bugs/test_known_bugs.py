@@ -46,7 +46,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "recover_misjudges_uncommitted_entries.py refused",
     "restarts_of_masters_postpone_deletion.py",
     "slow_link_stalls_encoding.py",
-    "survivors_of_a_cold_stripe_are_not_rebuilt.py",
     "uploads_starve_repair.py",
     "writer_stays_on_slow_link.py",
     "writer_stays_on_slow_link.py peers",

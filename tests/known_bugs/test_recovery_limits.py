@@ -10,7 +10,7 @@ import time
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
-from local_cluster import BINARY, MIB, generate_bytes, wait_until
+from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
 from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 from test_upgrade import get_release_binary
 
@@ -178,3 +178,18 @@ def test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired(cluster):
     recover_from_survivor(cluster, survivor)
 
     check_content(cluster, "/file", content)
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_key_stays_revoked_after_a_restore(cluster, tmp_path):
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.run_command("team", "add", "video", "--client-config", tmp_path / "revoked")
+    [key_id] = cluster.get_report("team", "list", "video")[0]["key_ids"]
+    cluster.run_command("team", "key", "create", "video", "--client-config", tmp_path / "current")
+    cluster.run_command(*get_backup_command(cluster))
+    cluster.run_command("team", "key", "revoke", "video", "--id", key_id)
+
+    restore_backup(cluster)
+
+    result = CommandLine(tmp_path / "revoked").try_command("ls", "/video")
+    check_promise(result.returncode != 0, "the revoked key is accepted")

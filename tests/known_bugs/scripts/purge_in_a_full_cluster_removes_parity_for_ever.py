@@ -5,8 +5,8 @@ Promises: PA3, PA12, and the claim that no purge or lack of space lowers the pro
 Trigger: writes are refused for lack of space, and one of 32 encoded files is purged. 40 s later,
 the three servers of an unchanged file are lost. `control` leaves five chunks of writable space.
 
-Cause: StripeReclaimer::FreeSpace removes the stripe. Its members then count as new chunks, and
-StripeEncoder::StartJob lets only a replacement use all the space. Others need 16 writable chunks.
+Cause: StripeReclaimer::FreeSpace removes the stripe, which frees one chunk on most disks. The
+encoder needs room for both parity members on one disk, beside half of its reserve.
 """
 
 import time
@@ -25,7 +25,7 @@ def check_purge(deployment):
     deployment.wait_until_healthy("--encoded")
     for host in deployment.hosts:
         # A disk accepts chunks while it has twice its reserve.
-        deployment.fill_disk(host, 1 - (3 if IS_CONTROL else 1.9) / 128)
+        deployment.fill_disk(host, 1 - (3 if IS_CONTROL else 1.3) / 128)
     time.sleep(3)
     deployment.run_command("rm", "--purge", "/data/0")
     del contents["/data/0"]
