@@ -1,4 +1,4 @@
-# A full cluster could not encode in the space that a purge had freed
+# A full cluster could not encode in the space that a purge had freed (partly open)
 
 **Found by** a model that tested the rule for leaving a stripe.
 
@@ -10,4 +10,6 @@
 
 **Test.** `StripeReleaseTest.DiskWithOneFreedChunkCanEncodeBothParityMembers`.
 
-**Still open.** The disk needs two chunks beside half of its reserve. `purge_in_a_full_cluster_removes_parity_for_ever` now fills the disks further, and shows that.
+**Still open.** The script still failed in two of three runs, with 1 and 8 files instead of over 20. The members were encoded in two narrower stripes, whose parity used up the freed space.
+The likely reason is that the shape of new stripes counts only the writable servers. The encoder's disk also still needs two chunks beside half of its reserve.
+`purge_in_a_full_cluster_removes_parity_for_ever` now fills the disks further, and showed that in three of three runs.

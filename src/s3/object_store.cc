@@ -134,7 +134,7 @@ absl::StatusOr<ContentDigest> GetCopyDigest(Context& context, const FileInfo& so
   ContentHasher hasher({*algorithm});
   RETURN_IF_ERROR(TreatMissingAsChanged(
       ReadRange(context, source, range, [&](const Buffer& block) { hasher.AddBlock(block); })));
-  return MakeContentDigest(hasher.FinishDigests(), *algorithm);
+  return MakeContentDigest(hasher.FinishDigests(), algorithm);
 }
 
 absl::StatusOr<std::optional<Algorithm>> FindRequestedAlgorithm(const Request& request) {
