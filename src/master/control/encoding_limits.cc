@@ -18,9 +18,9 @@ constexpr double kIdleJobsPerServer = 1.5;
 constexpr double kBusyJobsPerServer = 1.0 / 16;
 constexpr double kFullRateJobsPerServer = 0.8;
 
-// On the uplinks, encoding takes only what the clients leave of this utilization.
+// On the uplinks, encoding takes only what the clients leave of this utilization. Idle uplinks get
+// more jobs than they can carry, because a job also waits for its disks and its moves.
 constexpr double kMaxUplinkUtilization = 0.8;
-constexpr double kMaxJobsPerFullRateJob = kIdleJobsPerServer / kFullRateJobsPerServer;
 constexpr double kMinJobsPerFullRateJob = kBusyJobsPerServer / kFullRateJobsPerServer;
 
 // Adds to `rate` what `limit` allows of `added_rate`, and returns that.
@@ -70,8 +70,8 @@ EncodingLimits ComputeEncodingLimits(const ClusterCapacity& capacity, double cli
       BandwidthBudget::kLinkFraction * uplink_bandwidth / job_rate;
   const double spare_utilization = kMaxUplinkUtilization - client_rate / uplink_bandwidth;
   const double uplink_job_count =
-      uplink_full_rate_count * std::clamp(spare_utilization / BandwidthBudget::kLinkFraction,
-                                          kMinJobsPerFullRateJob, kMaxJobsPerFullRateJob);
+      uplink_full_rate_count *
+      std::max(spare_utilization / BandwidthBudget::kLinkFraction, kMinJobsPerFullRateJob);
   return {
       .job_count = static_cast<size_t>(std::max(std::min(server_job_count, uplink_job_count), 1.0)),
       .full_rate_job_count =

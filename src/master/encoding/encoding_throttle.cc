@@ -15,6 +15,8 @@ constexpr size_t kMaxInputsPerDisk = 32;
 // of the leader; each resource then has many requests, of which one soon ends.
 constexpr Duration kMinRequestDuration = 1s;
 constexpr double kMaxRequestsPerSecond = 500;
+// Further jobs wait for their turn, because slower streams would need more seeks.
+constexpr double kMinRequestShare = 0.53;
 
 }  // namespace
 
@@ -44,7 +46,7 @@ void EncodingThrottle::RecordFullRate(double bytes_per_second) {
 }
 
 double EncodingThrottle::GetRequestShare() const {
-  return std::min(1.0, limits_.full_rate_job_count / CountActiveJobs());
+  return std::clamp(limits_.full_rate_job_count / CountActiveJobs(), kMinRequestShare, 1.0);
 }
 
 Duration EncodingThrottle::GetRequestDuration() const {
