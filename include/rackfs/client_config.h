@@ -30,7 +30,7 @@ struct ClientConfig {
   // If true, that part is shared with the other such clients of the process. Clear it for a copy
   // from one client to another, whose read-ahead would otherwise take the memory of its writes.
   bool shares_wide_memory = true;
-  // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 16 MiB are
+  // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 64 MiB are
   // refused at their start while their disks have too many such requests pending. Otherwise they
   // wait behind those, and every operation retries the refusals of servers until its timeout.
   bool fails_fast_on_overload = true;

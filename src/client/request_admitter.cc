@@ -103,10 +103,10 @@ class RequestAdmitter::Admission {
   bool has_run_ = false;
 };
 
-RequestAdmitter::Ticket RequestAdmitter::StartOperation() {
+RequestAdmitter::Ticket RequestAdmitter::StartOperation(TimePoint start_time) {
   if (!may_refuse_) return nullptr;
   const auto position = start_times_.insert(start_times_.end(), runtime_.GetTime());
-  burst_detector_.RecordStart(*position, start_times_.size());
+  burst_detector_.RecordStart(start_time, start_times_.size());
   // The limiter keeps a flood below the depth of its onset, where it would pass for a closed loop.
   if (limiter_.IsRefusing(*position)) burst_detector_.EndBurst();
   return {this, [this, position](void* /*unused*/) {

@@ -33,7 +33,10 @@ class RequestAdmitter {
       : runtime_(runtime), rpc_(rpc), limiter_(limiter), kind_(kind), may_refuse_(may_refuse) {}
 
   // Counts an operation of the application as pending. Call it before any queue of the client.
-  Ticket StartOperation();
+  Ticket StartOperation() { return StartOperation(runtime_.GetTime()); }
+  // For an operation that has waited for the masters since `start_time`. Their replies can arrive
+  // in batches, which are no bursts of the application.
+  Ticket StartOperation(TimePoint start_time);
 
   // True if a request for `byte_count` bytes should call AdmitRequest().
   bool NeedsAdmission(uint64_t byte_count) const;
@@ -46,6 +49,9 @@ class RequestAdmitter {
       google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, uint64_t byte_count,
       TimePoint start_time);
 
+  // True if a server has refused a request of this client in the last seconds.
+  bool HasRecentRefusal(TimePoint now) const;
+
   void DisableRefusals() { may_refuse_ = false; }
 
  private:
@@ -53,7 +59,6 @@ class RequestAdmitter {
   // True if the replica has spare capacity.
   using Answer = absl::StatusOr<bool>;
 
-  bool HasRecentRefusal(TimePoint now) const;
   bool HasOperationOlderThan(TimePoint time) const;
   bool ExceedsAnnouncementRate(TimePoint now) const;
   // Returns OK, or the refusal that decides.

@@ -110,6 +110,36 @@ TEST_P(OverloadFactorTest, ExcessIsRefusedIfOneLinkLimitsManyDisks) {
 
 INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2, 5));
 
+// The parameter is whether the load reads.
+class LargeRequestTest : public RequestAdmissionTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(LargeRequestTest, ExcessIsRefusedAndTheRestDoesNotQueue) {
+  constexpr uint64_t kLargeBytes = 20 * kMiB;
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  options_.use_encryption = false;
+  options_.chunkserver.cache_bytes = 0;
+  options_.bandwidth.disk_bandwidth = 2 * kLargeBytes;
+  options_.master = {.chunk_bytes = 64 * kMiB};
+  StartCluster(1);
+  load_.emplace(*cluster_, OpenLoopLoadOptions{.files_per_team = 1,
+                                               .file_bytes = kLargeBytes,
+                                               .request_bytes = kLargeBytes,
+                                               .read_fraction = GetParam() ? 1.0 : 0.0});
+  const double capacity = (GetParam() ? 3.0 : 1.0) * options_.bandwidth.disk_bandwidth;
+
+  load_->OfferLoad(capacity / 2, 2s);
+  load_->OfferLoad(2 * capacity, 12s);
+
+  std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+  EXPECT_GT(
+      std::erase_if(outcomes, [](const auto& outcome) { return IsOverloaded(outcome.status); }), 0);
+  for (const RequestOutcome& outcome : outcomes) EXPECT_OK(outcome.status);
+  EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.5)), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, LargeRequestTest, ::testing::Bool());
+
 TEST_F(RequestAdmissionTest, LoadBelowTheCapacityIsNotRefusedAfterAnOverload) {
   StartLoad();
   load_->OfferLoad(5 * kCapacityBytesPerSecond, 3s);
@@ -117,6 +147,17 @@ TEST_F(RequestAdmissionTest, LoadBelowTheCapacityIsNotRefusedAfterAnOverload) {
   load_->TakeOutcomes();
   load_->OfferLoad(0.7 * kCapacityBytesPerSecond, 15s);
   for (const RequestOutcome& outcome : load_->TakeOutcomes()) ASSERT_OK(outcome.status);
+}
+
+TEST_F(RequestAdmissionTest, OverloadIsRefusedWhileTheAnswersAreLate) {
+  StartLoad();
+  load_->OfferLoad(5 * kCapacityBytesPerSecond, 2s);
+  NetworkConditions& network = GetWorld().GetNetwork().GetConditions();
+  network.min_latency = network.max_latency = 160ms;
+  load_->OfferLoad(5 * kCapacityBytesPerSecond, 4s);
+  const std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+  EXPECT_GT(std::ranges::count_if(outcomes, IsOverloaded, &RequestOutcome::status),
+            outcomes.size() * 2 / 3);
 }
 
 TEST_F(RequestAdmissionTest, LightTeamIsRefusedLessThanTheBusiest) {

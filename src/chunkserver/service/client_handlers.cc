@@ -123,7 +123,8 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
                       co_await ReadGrantedRange(server, cache_service, context, read, header));
   server.client_reads.AddBytes(range.data.size());
   admission_service.RecordTransfer(*read.disk, context.team_id, /*is_write=*/false,
-                                   range.data.size(), /*has_fixed_cost=*/!header.is_continuation());
+                                   range.data.size(),
+                                   /*has_fixed_cost=*/header.length() < kMinChunkBytes);
   auto reply = MakeReadReply(*read.disk, read.grant.chunk_id(), header.offset(), std::move(range));
   const BandwidthSettings& bandwidth = server.options.bandwidth;
   reply.header.set_bandwidth(std::min(bandwidth.host_bandwidth, bandwidth.disk_bandwidth));

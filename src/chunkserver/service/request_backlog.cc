@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kExpiryCheckInterval = 100ms;
 
+// These bound the bandwidth that a refusing backlog assumes.
+constexpr double kMaxThroughputFactor = 1.25;
+constexpr double kMinBandwidthFraction = 0.25;
+
 double Square(uint64_t cost) { return static_cast<double>(cost) * static_cast<double>(cost); }
 
 }  // namespace
@@ -57,11 +61,20 @@ void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t requ
   if (has_run) recent_completions_.AddAmount(now, static_cast<double>(request.mapped().cost));
 }
 
+bool RequestBacklog::IsRefusing(TimePoint now) const {
+  return now < last_refusal_time_ + options_.refusal_duration;
+}
+
 double RequestBacklog::GetThroughput(TimePoint now) const {
   return std::max(recent_completions_.GetValue(now), recent_transfers_.GetValue(now));
 }
 
 double RequestBacklog::ComputeLimit(TimePoint now, const Request& request, double bandwidth) const {
+  if (IsRefusing(now)) {
+    // The other kind of request, and seeks, leave only a part of the bandwidth.
+    bandwidth = std::clamp(kMaxThroughputFactor * GetThroughput(now),
+                           kMinBandwidthFraction * bandwidth, bandwidth);
+  }
   // Weighted by cost, so that one large request among small ones does not exceed the base.
   const double mean_cost = (pending_squared_cost_ + Square(request.cost)) /
                            static_cast<double>(pending_cost_ + request.cost);
@@ -81,8 +94,8 @@ double RequestBacklog::UpdateThreshold(TimePoint now, const Team& team, const Re
   double factor = options_.max_excess_factor;
   const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration &&
                              late_request_time_ > excess_start_time_;
-  if (now < last_refusal_time_ + options_.refusal_duration || is_persistent ||
-      team.max_delay >= options_.max_team_delay || conditions.has_long_queue) {
+  if (IsRefusing(now) || is_persistent || team.max_delay >= options_.max_team_delay ||
+      conditions.has_long_queue) {
     factor = 1;
   } else if (recent_arrivals_.GetValue(now) >=
              options_.flood_factor * recent_completions_.GetValue(now)) {
@@ -125,10 +138,12 @@ void RequestBacklog::ExpireRequests(TimePoint now) {
     team.max_delay = {};
     absl::erase_if(team.requests, [&](const auto& entry) {
       const PendingRequest& request = entry.second;
+      if (now >= request.expiry) {
+        SubtractCost(team, request.cost);
+        return true;
+      }
       team.max_delay = std::max(team.max_delay, now - request.due_time);
-      if (now < request.expiry) return false;
-      SubtractCost(team, request.cost);
-      return true;
+      return false;
     });
     if (team.max_delay > options_.max_latency) late_request_time_ = now;
   }

@@ -103,6 +103,7 @@ class RequestBacklog {
     Duration max_delay{};
   };
 
+  bool IsRefusing(TimePoint now) const;
   double GetThroughput(TimePoint now) const;
   double ComputeLimit(TimePoint now, const Request& request, double bandwidth) const;
   // Returns the backlog above which a request is refused, and updates `excess_start_time_`.

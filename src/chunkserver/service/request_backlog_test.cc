@@ -11,6 +11,9 @@ constexpr RequestBacklog::Conditions kCongested = {.bandwidth = 1e18, .is_conges
 
 class RequestBacklogTest : public ::testing::Test {
  protected:
+  explicit RequestBacklogTest(Duration max_team_delay = RequestBacklog::Options().max_team_delay)
+      : backlog_({.base_count = 10, .target_delay = 500ms, .max_team_delay = max_team_delay}) {}
+
   // Returns how many of `count` new requests are admitted.
   int OfferRequests(TeamId team_id, int count, bool is_congested = true, uint64_t cost = kCost) {
     int admitted_count = 0;
@@ -27,7 +30,7 @@ class RequestBacklogTest : public ::testing::Test {
     for (uint64_t id = 1; id <= last_id_; ++id) backlog_.ReleaseRequest(now_, team_id, id, has_run);
   }
 
-  RequestBacklog backlog_{{.base_count = 10, .target_delay = 500ms}};
+  RequestBacklog backlog_;
   double bandwidth_ = kCongested.bandwidth;
   TimePoint now_;
   uint64_t last_id_ = 0;
@@ -42,7 +45,27 @@ TEST_F(RequestBacklogTest, FloodIsFirstRefusedAtTwiceTheLimit) {
   EXPECT_EQ(OfferRequests(1, 100), 20);
 }
 
-TEST_F(RequestBacklogTest, ExcessOverTheLimitIsRefusedOnlyOnceItPersists) {
+TEST_F(RequestBacklogTest, ExcessIsRefusedOnceARequestOfTheTeamIsDelayed) {
+  EXPECT_EQ(OfferRequests(1, 12), 12);
+  now_ += 1200ms;
+  EXPECT_EQ(OfferRequests(1, 1), 1);
+  now_ += 100ms;
+  EXPECT_EQ(OfferRequests(1, 1), 0);
+}
+
+TEST_F(RequestBacklogTest, ExcessIsRefusedAtOnceBesideALongQueue) {
+  EXPECT_EQ(OfferRequests(1, 12), 12);
+  EXPECT_FALSE(backlog_.TryAdmitRequest(
+      now_, {1, ++last_id_, kCost},
+      {.bandwidth = bandwidth_, .is_congested = true, .has_long_queue = true}));
+}
+
+class BacklogWithoutTeamDelayTest : public RequestBacklogTest {
+ protected:
+  BacklogWithoutTeamDelayTest() : RequestBacklogTest(/*max_team_delay=*/1h) {}
+};
+
+TEST_F(BacklogWithoutTeamDelayTest, ExcessOverTheLimitIsRefusedOnlyOnceItPersists) {
   EXPECT_EQ(OfferRequests(1, 12), 12);
   now_ += 2s;
   EXPECT_EQ(OfferRequests(1, 1), 1);

@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxTimeoutFactor = 4;
 // With a longer backoff, new reads keep taking the memory that a refused one waits for.
 constexpr Duration kMaxRefusalBackoff = 200ms;
+// They can do so for as long as a flood lasts, so after this time it waits in the queue of streams.
+constexpr Duration kMaxStarvationTime = 1500ms;
 
 constexpr Duration kChecksumFailoverDelay = 1s;
 
@@ -88,6 +90,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
                                                                             uint64_t length,
                                                                             Route route) {
   TimePoint deadline = context_.GetDeadline();
+  const TimePoint start_time = context_.runtime.GetTime();
   Backoff backoff(kMaxRefusalBackoff);
   ExtentPointer damaged_extent;
   int failure_count = 0;
@@ -131,6 +134,8 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
       if (++failure_count == 1 && context_.runtime.GetTime() < deadline) continue;
     } else if (!has_made_progress_ && !context_.retry_budget.TryConsumeToken()) {
       co_return error;
+    } else if (context_.runtime.GetTime() - start_time > kMaxStarvationTime) {
+      is_starved_ = true;
     }
     if (!co_await backoff.WaitForRetry(context_.runtime, error, deadline)) {
       co_return MakeTimeoutError(
@@ -168,7 +173,7 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                          .chunk_range = {chunk_offset, length},
                          .deadline = deadline,
                          .uses_fetch_workers = route.uses_fetch_workers,
-                         .is_continuation = has_made_progress_,
+                         .is_continuation = has_made_progress_ || is_starved_,
                          .timeout_factor = timeout_factor_,
                          .file_id = extents_->GetFileInfo().file_id};
   if (NeedsDecoding(*extent)) {

@@ -94,6 +94,7 @@ class ExtentReader {
   // The disks of the chunks that were read last.
   std::deque<Preference> preferences_;
   bool has_made_progress_ = false;
+  bool is_starved_ = false;
   // Doubles after each attempt that has expired, until one succeeds.
   int timeout_factor_ = 1;
   // No call times out before this, because another one has made progress.

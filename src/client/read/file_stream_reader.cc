@@ -62,10 +62,10 @@ class FileStreamReader : public StreamReader,
     co_return std::move(result.data);
   }
 
-  void StartFirstWindow(RequestAdmitter::Ticket ticket) {
+  void StartFirstWindow(RequestAdmitter::Ticket ticket, uint64_t min_window_bytes) {
+    window_.SetMinWindow(min_window_bytes);
     ticket_ = std::move(ticket);
     ReadAhead();
-    ReleaseTicketIfIdle();
   }
 
  private:
@@ -265,9 +265,10 @@ class FileStreamReader : public StreamReader,
 
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
-                                                 FileRange range, RequestAdmitter::Ticket ticket) {
+                                                 FileRange range, RequestAdmitter::Ticket ticket,
+                                                 uint64_t min_window_bytes) {
   auto reader = std::make_shared<FileStreamReader>(context, std::move(extents), range);
-  reader->StartFirstWindow(std::move(ticket));
+  reader->StartFirstWindow(std::move(ticket), min_window_bytes);
   return reader;
 }
 

@@ -12,6 +12,7 @@ namespace rackfs {
 std::shared_ptr<StreamReader> CreateStreamReader(ClientContext& context,
                                                  std::shared_ptr<ExtentCache> extents,
                                                  FileRange range,
-                                                 RequestAdmitter::Ticket ticket = nullptr);
+                                                 RequestAdmitter::Ticket ticket = nullptr,
+                                                 uint64_t min_window_bytes = 0);
 
 }  // namespace rackfs

@@ -8,6 +8,9 @@ namespace rackfs {
 namespace {
 
 constexpr uint64_t kMaxRequestBytes = kMaxAtomicWriteBytes;
+// The window of a stream shrinks to one piece beside a queue, and each piece waits for all of it.
+// Under overload admission bounds that queue, so a request waits for it at most this many times.
+constexpr uint64_t kMaxOverloadRoundCount = 3;
 
 }  // namespace
 
@@ -20,13 +23,15 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
     co_return CreateStreamReader(context, std::move(extents), range);
   }
   RequestAdmitter& admitter = context.read_admitter;
-  std::array<RequestAdmitter::Ticket, 2> tickets = {admitter.StartOperation()};
+  std::array<RequestAdmitter::Ticket, 2> tickets = {admitter.StartOperation(start_time)};
   if (admitter.NeedsAdmission(length)) {
     CO_ASSIGN_OR_RETURN(tickets[1],
                         co_await admitter.AdmitRequest(extent->replicas(), length, start_time));
   }
+  const bool is_overloaded = tickets[1] && admitter.HasRecentRefusal(context.runtime.GetTime());
   co_return CreateStreamReader(context, std::move(extents), range,
-                               std::make_shared<decltype(tickets)>(std::move(tickets)));
+                               std::make_shared<decltype(tickets)>(std::move(tickets)),
+                               is_overloaded ? length / kMaxOverloadRoundCount : 0);
 }
 
 }  // namespace rackfs

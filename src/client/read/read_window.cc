@@ -140,6 +140,11 @@ void ReadWindow::FinishFetch(const Fetch& fetch, uint64_t received_bytes, bool i
   LimitWindow();
 }
 
+void ReadWindow::SetMinWindow(uint64_t byte_count) {
+  min_window_bytes_ = std::max(kFrameBytes, byte_count / kFrameBytes * kFrameBytes);
+  window_bytes_ = std::max(window_bytes_, min_window_bytes_);
+}
+
 void ReadWindow::RecordWait(uint64_t length) {
   window_bytes_ += IsWide() ? kWideGrowthFactor * length : length;
   LimitWindow();
@@ -154,8 +159,8 @@ void ReadWindow::LimitWindow() {
   const uint64_t memory_bytes =
       kMaxReadWindowBytes + (IsWide() ? context_.memory.GetWideReadShare() : 0);
   // A piece starts anywhere within the window, so a fraction would admit another one.
-  window_bytes_ = std::max(
-      kFrameBytes, std::min({window_bytes_, memory_bytes, rate_bytes}) / kFrameBytes * kFrameBytes);
+  window_bytes_ = std::max(min_window_bytes_, std::min({window_bytes_, memory_bytes, rate_bytes}) /
+                                                  kFrameBytes * kFrameBytes);
 }
 
 double ReadWindow::GetTargetBytesPerSecond() const {

@@ -53,6 +53,8 @@ class ReadWindow {
   // `is_popular` is true if the file is read from cache servers.
   void FinishFetch(const Fetch& fetch, uint64_t received_bytes, bool is_popular);
 
+  void SetMinWindow(uint64_t byte_count);
+
   // Records that the application has to wait for a piece of `length` bytes.
   void RecordWait(uint64_t length);
 
@@ -70,6 +72,7 @@ class ReadWindow {
   bool has_fast_start_ = false;
   bool uses_fetch_workers_ = false;
   uint64_t window_bytes_;
+  uint64_t min_window_bytes_ = kFrameBytes;
   uint64_t pending_bytes_ = 0;
   absl::btree_map<DiskId, uint64_t> pending_bytes_by_disk_;
 };
