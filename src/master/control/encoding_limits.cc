@@ -21,7 +21,6 @@ constexpr double kFullRateJobsPerServer = 0.8;
 // On the uplinks, encoding takes only what the clients leave of this utilization. Idle uplinks get
 // more jobs than they can carry, because a job also waits for its disks and its moves.
 constexpr double kMaxUplinkUtilization = 0.8;
-constexpr double kMinJobsPerFullRateJob = kBusyJobsPerServer / kFullRateJobsPerServer;
 
 // Adds to `rate` what `limit` allows of `added_rate`, and returns that.
 uint64_t AddWithinLimit(uint64_t& rate, uint64_t added_rate, uint64_t limit) {
@@ -70,8 +69,8 @@ EncodingLimits ComputeEncodingLimits(const ClusterCapacity& capacity, double cli
       BandwidthBudget::kLinkFraction * uplink_bandwidth / job_rate;
   const double spare_utilization = kMaxUplinkUtilization - client_rate / uplink_bandwidth;
   const double uplink_job_count =
-      uplink_full_rate_count *
-      std::max(spare_utilization / BandwidthBudget::kLinkFraction, kMinJobsPerFullRateJob);
+      std::max(uplink_full_rate_count * spare_utilization / BandwidthBudget::kLinkFraction,
+               kBusyJobsPerServer * server_count);
   return {
       .job_count = static_cast<size_t>(std::max(std::min(server_job_count, uplink_job_count), 1.0)),
       .full_rate_job_count =

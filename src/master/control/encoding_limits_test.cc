@@ -28,6 +28,7 @@ TEST(EncodingLimitsTest, JobsTakeWhatThePeakLoadLeavesOfTheUplinks) {
   const double rate = static_cast<double>(ComputeLimits(400, 30, client_rate).job_count) * kJobRate;
   EXPECT_GT(rate, 2 * 31e9);
   EXPECT_LE(client_rate + rate, 0.8 * 400 * 1.25e9);
+  EXPECT_EQ(ComputeLimits(400, 30, 400 * 1.25e9).job_count, 12'000 / 16);
 }
 
 TEST(EncodingLimitsTest, BusyServersRunOneJobForSixteenServersButAtLeastOne) {
