@@ -268,6 +268,7 @@ TEST_F(SpreadRetentionTest, SimultaneousMovesDoNotCountOnTheSurplusReplicasOfEac
 }
 
 TEST_F(SpreadRetentionTest, MovesDoNotCountOnTheReplicasOfASilentRack) {
+  SetTopology(5, 2);
   options_.master.control.dead_timeout = 10min;
   StartCluster(60);
   ASSERT_TRUE(WaitForSpread());
@@ -289,14 +290,18 @@ TEST_F(SpreadRetentionTest, MovesDoNotCountOnTheReplicasOfASilentRack) {
   for (const ChunkId chunk_id : ListChunkIds()) {
     const DiskList disks = ListGoodDisks(context, chunk_id);
     if (disks.size() < kReplicaCount || is_fatal(chunk_id, disks)) continue;
-    for (const DiskIndex destination : context.GetCatalog().GetWritableDisks()) {
-      const DiskList kept_disks = {disks[0], disks[1]};
-      const std::vector<DiskList> choices = {{disks[0], disks[1], destination}, disks};
-      if (!is_fatal(chunk_id, choices.front())) continue;
-      ++harmful_count;
-      ASSERT_FALSE(term->GetStripeSpreads().KeepsSpread(chunk_id, kept_disks, destination));
-      ASSERT_EQ(term->GetStripeSpreads().ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices),
-                disks);
+    for (size_t index = 0; index < disks.size(); ++index) {
+      DiskList kept_disks = disks;
+      kept_disks.erase(kept_disks.begin() + index);
+      for (const DiskIndex destination : context.GetCatalog().GetWritableDisks()) {
+        std::vector<DiskList> choices = {disks, disks};
+        choices.front()[index] = destination;
+        if (!is_fatal(chunk_id, choices.front())) continue;
+        ++harmful_count;
+        ASSERT_FALSE(term->GetStripeSpreads().KeepsSpread(chunk_id, kept_disks, destination));
+        ASSERT_EQ(term->GetStripeSpreads().ChooseKeptDisks(chunk_id, /*ends_move=*/true, choices),
+                  disks);
+      }
     }
   }
   EXPECT_GT(harmful_count, 0U);

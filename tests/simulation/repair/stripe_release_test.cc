@@ -480,26 +480,29 @@ TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossAClassChangeAndAPurg
 }
 
 TEST_P(StripeReleaseTest, ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup) {
-  options_.master.control.scrub_period = 10s;
+  options_.master.control.dead_timeout = 10min;
   StartWithEncodedFiles(16);
   CreateBackup();
-  const ChunkId lost_id = chunk_ids_[GetPath(0)];
-  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(lost_id);
+  const ChunkId absent_id = chunk_ids_[GetPath(0)];
+  const StripeId stripe_id = GetState().GetStripes().FindCommittedStripe(absent_id)->stripe_id;
+  const Nodes holders = ListHolders(absent_id);
+  const auto is_stopped = [](const ServerNode* node) { return !node->IsRunning(); };
   SetRepairRate(0);
-  ASSERT_EQ(DamageAllReplicas(lost_id), kReplicaCount);
-  ASSERT_TRUE(
-      WaitForStatus([](const auto& status) { return status.chunks().under_replicated() > 0; }));
-  for (int index = 0; index < 12; ++index) PurgeFile(index);
-  GetWorld().RunFor(1min);
-  SetRepairRate(1);
+  CutPower(holders);
+  GetWorld().RunFor(15s);
 
-  ASSERT_TRUE(
-      WaitUntil([&] { return GetState().GetStripes().FindStripe(stripe.stripe_id) == nullptr; }));
-  EXPECT_TRUE(WaitUntil([&] {
-    return std::ranges::count_if(GetState().GetChunks().GetReplicas(lost_id), [](Replica replica) {
-             return replica.state == ReplicaState::kGood;
-           }) == kReplicaCount;
-  }));
+  // The remaining members have all their copies.
+  for (int index = 0; index < 16; ++index) {
+    if (index < 8 || std::ranges::any_of(ListHolders(chunk_ids_[GetPath(index)]), is_stopped))
+      PurgeFile(index);
+  }
+  ASSERT_FALSE(chunk_ids_.empty());
+  ASSERT_TRUE(WaitForPendingStripe());
+  GetWorld().RunFor(1min);
+
+  EXPECT_NE(GetState().GetStripes().FindStripe(stripe_id), nullptr);
+  StartNodes(holders);
+  EXPECT_TRUE(WaitUntil([&] { return GetState().GetStripes().FindStripe(stripe_id) == nullptr; }));
 }
 
 TEST_P(StripeReleaseTest, HeldColdChunkKeepsItsStripeOnlyUntilTheNextBackup) {
