@@ -39,6 +39,11 @@ def generate_blocks(size: int) -> Iterator[memoryview]:
         yield pool[index * 97 % MIB:][:min(MIB, size - offset)]
 
 
+def is_process_stopped(pid: int) -> bool:
+    """On a loaded machine, threads can run long after kill() has sent SIGSTOP."""
+    return ") T " in Path(f"/proc/{pid}/stat").read_text()
+
+
 def wait_until(predicate: Callable[[], T], timeout_seconds: float = 60) -> T:
     """Returns the first true result of `predicate`."""
     deadline = time.monotonic() + timeout_seconds
@@ -147,8 +152,11 @@ class LocalCluster(CommandLine):
 
     @contextlib.contextmanager
     def pause_nodes(self, **fields: object) -> Iterator[None]:
-        self.signal_nodes(signal.SIGSTOP, **fields)
+        pids = [node.pid for node in self.get_nodes(**fields) if node.pid is not None]
         try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: all(map(is_process_stopped, pids)))
             yield
         finally:
             self.signal_nodes(signal.SIGCONT, **fields)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import is_process_stopped, wait_until
 
 MNT_FORCE = 1
 MNT_DETACH = 2
@@ -60,8 +60,7 @@ def run_abortable_mount(cluster, mount_point, *options):
 def pause_process(process):
     os.kill(process.pid, signal.SIGSTOP)
     try:
-        # On a loaded machine, the other threads can run long after kill() has returned.
-        wait_until(lambda: ") T " in Path(f"/proc/{process.pid}/stat").read_text())
+        wait_until(lambda: is_process_stopped(process.pid))
         yield
     finally:
         os.kill(process.pid, signal.SIGCONT)

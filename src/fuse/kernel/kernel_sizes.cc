@@ -196,15 +196,20 @@ struct stat KernelSizes::RepeatLookupAttributes(uint64_t node_id) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   const bool is_extended = OfferCurrentSize(node);
-  const auto entry = files_.find(node.attributes.st_ino);
-  if (is_extended || entry == files_.end()) return node.attributes;
-  const File& file = entry->second;
   // The lookup of a name that is not cached blocks all other probes.
-  const bool is_first_lookup = node.lookup_sequence < file.extension_sequence;
-  node.lookup_sequence = file.extension_sequence;
-  const bool verifies_size =
-      file.suspension_count > 0 &&
-      (!node.is_lookup_discarded || node.lockless_probe_count == kMaxSuspensionProbeCount);
+  bool is_first_lookup = !std::exchange(node.has_probe_name, true);
+  const auto entry = files_.find(node.attributes.st_ino);
+  if (entry == files_.end()) return node.attributes;
+  const File& file = entry->second;
+  bool verifies_size = false;
+  if (!is_extended) {
+    // An outage can outlast the cached name.
+    is_first_lookup |= node.lookup_sequence < file.extension_sequence;
+    node.lookup_sequence = file.extension_sequence;
+    verifies_size =
+        file.suspension_count > 0 &&
+        (!node.is_lookup_discarded || node.lockless_probe_count == kMaxSuspensionProbeCount);
+  }
   node.is_lookup_discarded = is_first_lookup || verifies_size;
   if (node.is_lookup_discarded) InvalidateAttributes(device_, node_id);
   return node.attributes;

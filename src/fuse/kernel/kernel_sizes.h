@@ -249,6 +249,8 @@ class KernelSizes {
     // made to discard its attributes.
     uint64_t lookup_sequence = 0;
     bool is_lookup_discarded = false;
+    // True once a probe has looked up the node.
+    bool has_probe_name = false;
   };
 
   struct File {

@@ -132,5 +132,26 @@ TEST_F(KernelSizesTest, BlockedProbesOfAppendedFilesLeaveThreadsForOtherProbes) 
   probe_.Stop();
 }
 
+TEST_F(KernelSizesTest, KernelDiscardsTheAttributesOfTheFirstLookupOfAProbe) {
+  const std::string device_path = root_ + "/device";
+  const FileDescriptor device(open(device_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  sizes_.SetDevice(device.GetValue());
+  const auto is_lookup_discarded = [&](uint64_t node_id) {
+    const uint64_t notification_bytes = std::filesystem::file_size(device_path);
+    sizes_.RepeatLookupAttributes(node_id);
+    return std::filesystem::file_size(device_path) > notification_bytes;
+  };
+
+  for (const bool is_extended : {false, true}) {
+    const uint64_t id = is_extended ? 2 : 1;
+    OpenNode(id, id);
+    delegation_->is_current = !is_extended;
+    sizes_.CheckDelegation(id);
+
+    EXPECT_TRUE(is_lookup_discarded(id)) << "is_extended=" << is_extended;
+    EXPECT_FALSE(is_lookup_discarded(id)) << "is_extended=" << is_extended;
+  }
+}
+
 }  // namespace
 }  // namespace rackfs
