@@ -67,10 +67,9 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   if (!popularity.is_chunk_popular && !is_forced) {
     co_return co_await read.load_range(read.offset, read.length);
   }
-  if (accepts_redirect && (is_forced || ShouldRedirect(popularity))) co_return MakeRedirectError();
-  if (popularity.is_block_popular) {
-    replica_served_bytes_.AddAmount(now, static_cast<double>(read.length));
-  }
+  const bool is_redirected = accepts_redirect && (is_forced || ShouldRedirect(popularity));
+  if (popularity.is_block_popular) popular_bytes_.AddAmount(now, static_cast<double>(read.length));
+  if (is_redirected) co_return MakeRedirectError();
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   if (context.principal.is_server) {
     // A later reply would use the link for a cache server that has turned to another replica.
@@ -87,7 +86,7 @@ bool CacheService::ShouldRedirect(DemandTracker::Popularity popularity) const {
   // Not the available rate: if other traffic has lowered that, it also slows the fetches.
   const uint64_t link_rate = std::min(server_.bandwidth_estimator.GetEstimate().host_share,
                                       server_.options.bandwidth.rack_bandwidth);
-  return replica_served_bytes_.GetValue(server_.runtime.GetTime()) >=
+  return popular_bytes_.GetValue(server_.runtime.GetTime()) >=
          kMaxReplicaFraction * static_cast<double>(link_rate);
 }
 
@@ -173,7 +172,13 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> CacheService::ReadCache(
   cache_served_bytes_ += byte_count;
   server_.client_reads.AddBytes(byte_count);
   auto reply = MakeBlockReply(grant.chunk_id(), header.offset(), std::move(result.range));
-  reply.header.set_is_cache_hit(result.is_hit);
+  // A load that others share counts as a hit. The first readers of a crowd would otherwise return
+  // to the replicas, and fill the links that the fetches need.
+  const TimePoint now = server_.runtime.GetTime();
+  const double segment_bytes =
+      demand_.GetServedBytes(now, grant.chunk_id(), header.offset()).GetValue(now);
+  reply.header.set_is_cache_hit(result.is_hit ||
+                                segment_bytes > static_cast<double>(header.length()));
   co_return reply;
 }
 

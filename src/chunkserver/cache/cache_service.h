@@ -42,8 +42,8 @@ class CacheService {
   ServerContext& server_;
   BlockCache cache_;
   DemandTracker demand_;
-  // The bytes of popular blocks that this server has sent as the holder of a replica.
-  DecayingSum replica_served_bytes_;
+  // The bytes of popular blocks that were requested from this server's replicas, redirected or not.
+  DecayingSum popular_bytes_;
   // The requests of ReadCache that were not redirected.
   DecayingSum admitted_bytes_;
   bool is_repair_active_ = false;
