@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "chunkserver/cache/replica_fetch.h"
 #include "chunkserver/service/chunk_token.h"
 #include "chunkserver/service/client_handlers.h"
@@ -136,7 +138,7 @@ std::optional<AdmissionPool> CacheService::SelectPool(const proto::ReadCacheRequ
   }
   // A server with other traffic has a lower rate than the rest, but as many segments.
   if (request.is_first_copy() && redirects_first_copies_ &&
-      static_cast<double>(paced_bytes_) > kMaxFirstCopySeconds * cache_rate_) {
+      static_cast<double>(pending_bytes_) > kMaxFirstCopySeconds * cache_rate_) {
     return std::nullopt;
   }
   const auto length = static_cast<double>(std::min(request.length(), kCacheSegmentBytes));
@@ -162,12 +164,11 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> CacheService::ReadCache(
       .deadline = context.deadline,
       .load_range = std::bind_front(FetchFromReplicas, std::ref(server_), std::cref(context),
                                     std::cref(grant), std::cref(header.cache_token()))};
+  pending_bytes_ += header.length();
+  const absl::Cleanup remove_pending_bytes = [&] { pending_bytes_ -= header.length(); };
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   const uint64_t byte_count = result.range.data.size();
-  paced_bytes_ += byte_count;
-  const absl::Status status = (co_await pacer_.Acquire(byte_count, context.deadline)).status();
-  paced_bytes_ -= byte_count;
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR((co_await pacer_.Acquire(byte_count, context.deadline)).status());
   RACKFS_COVERAGE_PROBE("chunkserver.cache_server_read");
   cache_served_bytes_ += byte_count;
   server_.client_reads.AddBytes(byte_count);

@@ -53,8 +53,8 @@ class CacheService {
   // Paces the popular bytes that cache servers fetch from here.
   RateLimiter fetch_pacer_;
   bool redirects_first_copies_ = false;
-  // The replies that wait for `pacer_`.
-  uint64_t paced_bytes_ = 0;
+  // The replies that wait for their load or for `pacer_`.
+  uint64_t pending_bytes_ = 0;
   // The bytes that ReadCache has sent, and those of other client traffic at `sample_time_`.
   uint64_t cache_served_bytes_ = 0;
   uint64_t sampled_other_bytes_ = 0;
