@@ -115,35 +115,39 @@ Task<absl::Status> InventoryReconciler::ReconcileDisk(DiskIndex disk) {
   CO_ASSIGN_OR_RETURN(bool is_equal, co_await CompareDigest(disk));
   if (!is_equal) {
     // The ranges are only a hint: the digest decides whether they have covered all differences.
-    CO_ASSIGN_OR_RETURN(const bool has_listed_ranges, co_await CompareDifferingRanges(disk));
-    if (has_listed_ranges) {
-      CO_ASSIGN_OR_RETURN(is_equal, co_await CompareDigest(disk));
+    CO_ASSIGN_OR_RETURN(auto surplus_files, co_await CompareDifferingRanges(disk));
+    if (surplus_files) {
+      CO_ASSIGN_OR_RETURN(is_equal, co_await CompareDigest(disk, std::move(surplus_files)));
     }
   }
   if (!is_equal) CO_RETURN_IF_ERROR(co_await CompareListing(disk, SlotRange(), kPageSize));
   co_return co_await MarkReconciled(disk, baseline);
 }
 
-Task<absl::StatusOr<bool>> InventoryReconciler::CompareDigest(DiskIndex disk) {
+Task<absl::StatusOr<bool>> InventoryReconciler::CompareDigest(
+    DiskIndex disk, std::optional<SurplusFiles> surplus_files) {
   CO_ASSIGN_OR_RETURN(const proto::GetRegistrationResponse registration,
                       co_await FetchDigests(context_.GetServers().GetDisk(disk).server_index));
   const proto::DiskRegistration* report = FindReport(registration, context_.GetDiskId(disk));
   if (report == nullptr) co_return absl::AbortedError("the server no longer reports the disk");
-  if (!MatchesDigest(disk, *report)) co_return false;
+  if (!MatchesDigest(disk, *report, std::move(surplus_files))) co_return false;
   CO_RETURN_IF_ERROR(co_await CompareUnsealedReplicas(disk, *report));
   co_return true;
 }
 
-Task<absl::StatusOr<bool>> InventoryReconciler::CompareDifferingRanges(DiskIndex disk) {
+Task<absl::StatusOr<std::optional<InventoryReconciler::SurplusFiles>>>
+InventoryReconciler::CompareDifferingRanges(DiskIndex disk) {
   const size_t page_count = context_.GetChunks().GetInventory(disk).slots.size() / kPageSize;
-  if (page_count == 0 || !context_.GetState().HasFeatureLevel(kFeatureLevel4)) co_return false;
+  if (page_count == 0 || !context_.GetState().HasFeatureLevel(kFeatureLevel4))
+    co_return std::nullopt;
   CO_ASSIGN_OR_RETURN(const std::vector<SlotRange> ranges,
                       co_await FindDifferingRanges(context_, disk));
-  if (ranges.empty() || ranges.size() > kMaxRangesPerPage * page_count) co_return false;
+  if (ranges.size() > kMaxRangesPerPage * page_count) co_return std::nullopt;
+  SurplusFiles surplus_files;
   for (const SlotRange& range : ranges) {
-    CO_RETURN_IF_ERROR(co_await CompareListing(disk, range, kRangePageSize));
+    CO_RETURN_IF_ERROR(co_await CompareListing(disk, range, kRangePageSize, &surplus_files));
   }
-  co_return true;
+  co_return surplus_files;
 }
 
 InventoryReconciler::Baseline InventoryReconciler::GetBaseline(ServerIndex server) const {
@@ -187,20 +191,26 @@ Task<absl::Status> InventoryReconciler::MarkReconciled(DiskIndex disk, Baseline 
   co_return (co_await context_.Propose(std::move(command))).status();
 }
 
-bool InventoryReconciler::MatchesDigest(DiskIndex disk,
-                                        const proto::DiskRegistration& report) const {
+bool InventoryReconciler::MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report,
+                                        std::optional<SurplusFiles> surplus_files) const {
   const ChunkTable& chunks = context_.GetChunks();
   const PendingDeletions& deletions = context_.GetState().GetPendingDeletions(disk);
   if (deletions.size() > kMaxDigestCorrections) return false;
+  if (!surplus_files) {
+    surplus_files.emplace();
+    for (const auto& [chunk_id, deletion] : deletions) {
+      surplus_files->emplace_hint(surplus_files->end(), chunk_id, deletion.length);
+    }
+  }
   uint64_t expected_digest = chunks.GetInventory(disk).digest;
-  for (const auto& [chunk_id, deletion] : deletions) {
-    if (deletion.length != 0) expected_digest ^= HashReplica(chunk_id, deletion.length);
+  for (const auto& [chunk_id, length] : *surplus_files) {
+    if (length != 0) expected_digest ^= HashReplica(chunk_id, length);
   }
   // The disk's digest omits unsealed replicas, so their terms are removed again.
   for (const ChunkId chunk_id : report.unsealed_chunk_ids()) {
-    const auto deletion = deletions.find(chunk_id);
-    if (deletion != deletions.end() && deletion->second.length != 0) {
-      expected_digest ^= HashReplica(chunk_id, deletion->second.length);
+    const auto file = surplus_files->find(chunk_id);
+    if (file != surplus_files->end() && file->second != 0) {
+      expected_digest ^= HashReplica(chunk_id, file->second);
     }
     const std::optional<ReplicaState> state = chunks.FindReplica(chunk_id, disk);
     if (state && state != ReplicaState::kMissing && chunks.FindChunk(chunk_id)->is_sealed) {
@@ -211,7 +221,8 @@ bool InventoryReconciler::MatchesDigest(DiskIndex disk,
 }
 
 Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk, SlotRange range,
-                                                       uint32_t page_size) {
+                                                       uint32_t page_size,
+                                                       SurplusFiles* surplus_files) {
   proto::ListReplicasRequest request;
   request.set_disk_id(context_.GetDiskId(disk));
   request.set_start_after_chunk_id(GetListingStart(range.first_slot));
@@ -223,6 +234,10 @@ Task<absl::Status> InventoryReconciler::CompareListing(DiskIndex disk, SlotRange
         page.chunk_ids_size() != page.lengths_size() ||
         (page.has_more() && page.chunk_ids().empty())) {
       co_return absl::AbortedError("the listing is malformed or belongs to another boot");
+    }
+    for (int index = 0; surplus_files != nullptr && index < page.chunk_ids_size(); ++index) {
+      if (context_.GetChunks().FindReplica(page.chunk_ids(index), disk)) continue;
+      (*surplus_files)[page.chunk_ids(index)] = page.lengths(index);
     }
     Semaphore::Permit permit;
     if (std::cmp_greater(page.chunk_ids_size(), kRangePageSize)) {

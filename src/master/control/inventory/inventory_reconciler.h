@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
+
+#include <absl/container/btree_map.h>
 
 #include "master/control/inventory/range_search.h"
 #include "master/control/inventory/replica_checker.h"
@@ -27,6 +30,9 @@ class InventoryReconciler {
   bool IsWaiting(DiskIndex disk) const;
 
  private:
+  // The lengths of the files of a disk that are not its replicas in the chunk table.
+  using SurplusFiles = absl::btree_map<ChunkId, uint32_t>;
+
   struct Differences {
     std::vector<ChunkId> suspect_chunk_ids;
     std::vector<ChunkId> unlisted_chunk_ids;
@@ -48,15 +54,21 @@ class InventoryReconciler {
   Task<> ReconcileMatchingDisk(DiskIndex disk, Baseline baseline, proto::DiskRegistration report);
   Task<absl::Status> ReconcileDisk(DiskIndex disk);
   // Fetches the digest. If it matches, compares the unsealed replicas and returns true.
-  Task<absl::StatusOr<bool>> CompareDigest(DiskIndex disk);
+  Task<absl::StatusOr<bool>> CompareDigest(DiskIndex disk,
+                                           std::optional<SurplusFiles> surplus_files = {});
   Baseline GetBaseline(ServerIndex server) const;
   Task<absl::StatusOr<proto::GetRegistrationResponse>> FetchDigests(ServerIndex server);
   Task<absl::Status> CompareUnsealedReplicas(DiskIndex disk, proto::DiskRegistration report);
   Task<absl::Status> MarkReconciled(DiskIndex disk, Baseline baseline);
-  bool MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report) const;
-  // Lists the ranges of a large disk whose slots differ. Returns false if that is not worthwhile.
-  Task<absl::StatusOr<bool>> CompareDifferingRanges(DiskIndex disk);
-  Task<absl::Status> CompareListing(DiskIndex disk, SlotRange range, uint32_t page_size);
+  // Without `surplus_files`, presumes that they are the pending deletions, at their logged lengths.
+  bool MatchesDigest(DiskIndex disk, const proto::DiskRegistration& report,
+                     std::optional<SurplusFiles> surplus_files = {}) const;
+  // Lists the ranges of a large disk whose slots differ, which contain all its surplus files.
+  // Returns nullopt if that is not worthwhile.
+  Task<absl::StatusOr<std::optional<SurplusFiles>>> CompareDifferingRanges(DiskIndex disk);
+  // Adds to `surplus_files` unless it is null. It must outlive the task.
+  Task<absl::Status> CompareListing(DiskIndex disk, SlotRange range, uint32_t page_size,
+                                    SurplusFiles* surplus_files = nullptr);
   // Compares the entries of `page` from `start_index` up to `end_index`, which it excludes.
   void CompareRange(DiskIndex disk, ChunkId start_after_chunk_id,
                     const proto::ListReplicasResponse& page, int start_index, int end_index,
