@@ -76,6 +76,7 @@ current product.
 - [Degraded reads and rebuilds of cold chunks](cold-data-path.md)
 - [Zones, and one redundancy policy](zones.md)
 - [Placement of stripes, and active copysets](stripe-placement.md)
+- [Placement and registration after a restart](placement-after-a-restart.md)
 - [Copysets without stored state](placement.md)
 - [The scatter width, and the growth of copysets](durability.md)
 - [Scheduling repairs](repair-scheduling.md)
