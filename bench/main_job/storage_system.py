@@ -1,6 +1,7 @@
 """What the benchmark needs from a system under test."""
 
 import abc
+import os
 import subprocess
 from pathlib import Path
 
@@ -20,9 +21,11 @@ MAX_REPAIR_SECONDS = 1800
 def compile_load_program(output_path: Path, store_source: str, *flags: str) -> Path:
     sources = [Path(__file__).with_name(name) for name in ("load_main.cc", store_source)]
     abseil_flags = subprocess.check_output(["pkg-config", "--libs", "absl_statusor"], text=True)
-    subprocess.run(["clang++-19", "-std=c++20", "-O2", "-fclang-abi-compat=17", "-o", output_path,
+    # A concurrent run may be executing `output_path`.
+    partial_path = output_path.with_suffix(f".{os.getpid()}")
+    subprocess.run(["clang++-19", "-std=c++20", "-O2", "-fclang-abi-compat=17", "-o", partial_path,
                     *sources, *flags, f"-I{REPOSITORY}/src", *abseil_flags.split()], check=True)
-    return output_path
+    return partial_path.replace(output_path)
 
 
 class StorageSystem(abc.ABC):
