@@ -195,7 +195,12 @@ TimePoint DiskScheduler::GetSyncStartTime() const {
       bulk_lane_.load.count + repair_load_.count + scrub_load_.count > running_write_count_) {
     return sync_deadline_;
   }
-  if (running_write_count_ == 0) return TimePoint::min();
+  if (running_write_count_ == 0) {
+    // It would also wait behind the writes that the drive has cached. Their end is only estimated,
+    // so the sync waits here only while repair leaves the disk no time for further commits.
+    if (!IsSpinning() || repair_transfers_.empty()) return TimePoint::min();
+    return std::min(sync_deadline_, backlog_end_ - model_.GetSyncSeekTime());
+  }
   // A running write is worth waiting for as long as its own sync would take.
   return std::min(sync_deadline_, last_write_time_ + kSeeksPerSync * model_.GetSyncSeekTime());
 }

@@ -235,6 +235,25 @@ TEST_F(DiskSchedulerTest, SyncsWithoutSmallAppendsWaitForTheRunningRead) {
   EXPECT_THAT(GetSyncTimes(), ElementsAre(read_time, read_time));
 }
 
+TEST_F(DiskSchedulerTest, DuringARepairBulkSyncsBehindCachedWritesStartTogether) {
+  const auto add_cached_write = [this](uint64_t length) {
+    AddRequests({.operation = IoOperation::kWrite, .length = length});
+    scheduler_.CompleteRequest(now_, StartRequests().at(0));
+    AddRequests({.operation = IoOperation::kSync, .length = length});
+  };
+  scheduler_.ChargeRepairBytes(now_, kBlockBytes);
+  add_cached_write(kBulkBytes);
+  RunFor(20ms);
+  add_cached_write(kBulkBytes);
+  RunFor(480ms);
+  add_cached_write(kBlockBytes);
+  RunFor(1500ms);
+  add_cached_write(kBulkBytes);
+  RunFor(1s);
+  const Duration round_time = 2 * GetServiceTime({.length = kBulkBytes}) - kSeekTime;
+  EXPECT_THAT(GetSyncTimes(), ElementsAre(round_time, round_time, 500ms, 2s));
+}
+
 TEST_F(DiskSchedulerTest, EmptyDirectorySyncsAreNotTakenForFlash) {
   seek_time_ = 50us;
   AddRequests({.operation = IoOperation::kSync, .is_directory = true}, 40);
