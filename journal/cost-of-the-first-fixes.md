@@ -77,7 +77,7 @@ This agrees with the fix, but nine runs are weak evidence. The miss and the tie 
 ## Not measured
 
 - The main job with the published files of 1,024 MiB, without a fault, at other loads, or with Ceph. These runs do not replace those of `docs/performance.md`.
-- The cause of the higher p99 and CPU time, and the commit that added them. 639d9194 always ran second in its pair.
+- The cause of the higher p99 and CPU time, and the commit that added them. 639d9194 always ran second in its pair. [Later runs](main-job-seeks.md#the-cost-of-the-first-fixes) found it.
 - Whether a given repair had a plan. The two commits differ by all the fixes, not only by that of N82.
 - The stated cost of N82: the wait of a chunk that is lost during a plan.
 - Committing parity: no run was long enough to commit a stripe. Neither were single transfers, dense servers, overload, cold data, mirroring or metadata operations measured.
