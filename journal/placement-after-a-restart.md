@@ -14,6 +14,10 @@ One run each on separate machines, with 450 servers, 320 writers at a quarter of
 | Sets replaced and open chunks sealed on growth | 23; 43 | 3.5 |
 | Also a delay of the allocations | 9.0; 10.4 | 1.3 |
 
+In one run with 11,940 servers and 60,000 operations/s, the longest append took 17.6 s, of which 5 were the outage. **By the measure of the 55 s, that misses the required 15.** The busiest rack got 1.9 times its share of the
+replicas during the restart, and 1.5 times afterwards. From the return of the power, the masters answered after 1.6 s, at most 41 servers were live until 4.7 s, appends resumed at 7 s, and the backlog filled some uplinks until 12 s.
+The leader logged about 250 registrations a second in the first two seconds, and 1,300 later. Whether the start of 60 servers on two cores, their heartbeat interval or the leader caused that slow beginning was not traced.
+
 **A wrong guess.** I expected the clients' backoff to spread their allocations over the registrations, and the seals to correct the rest, so I left the delay out. In fact about 1,900 chunks
 went to one chain within a second. The leader sealed 1,166 of them, but their bytes were already queued for that chain. The seals are still needed when racks return minutes apart.
 
@@ -42,7 +46,7 @@ even without a restart. Both are now under 2 for 20 seeds. The modelled yearly l
 | The same, alternating with the next row | 9.0, 9.0 | 87, 65 |
 | Also deferred walks in the order of the queue | 7.5, 7.6 | 72, 122 |
 
-The last row took 3.6 s of the loop's CPU time, clients included, which extrapolates to 15 s for 12,000 servers on a whole core. Runs of that size starved on this machine, and show nothing.
+The last row took 3.6 s of the loop's CPU time, clients included, and runs with 12,000 servers starved on this machine. On separate machines, all 11,940 were live after 13 s instead of 50, in one run.
 The remaining profile is flat: six steps of the queue, two log commands and a handshake for each server.
 
 ## Young clusters
@@ -56,6 +60,8 @@ These figures are modelled, for 3,000 disks:
 | 32 | 32; 5.3 | 1,851; 0 |
 | 256 | 48; 35 | 271; 285 |
 | 1,024 | 64; 64 | 1; 0 |
+
+At the full count, one repair of 1.8 GB took 36 s where an even spread allows 31, of which 30 were the dead timeout. It had a fifth of the bytes of the earlier one, and a changed repair plan.
 
 So the rebalancer did undo such placement. No disk deviated by more than seven sets, and the rebalancer now tolerates eight.
 
