@@ -16,10 +16,16 @@ constexpr RequestBacklog::Options kWriteOptions = {
 
 // The limits of many disks add up to seconds of a slower link or of too few processors. These are
 // above the latencies of busy disks, which the limits of those disks govern.
-constexpr RequestBacklog::Options kServerReadOptions = {
-    .base_count = 8, .target_delay = 300ms, .first_refusal_factor = 1.5};
-constexpr RequestBacklog::Options kServerWriteOptions = {
-    .base_count = 4, .target_delay = 600ms, .first_refusal_factor = 1.75};
+constexpr RequestBacklog::Options kServerReadOptions = {.base_count = 8,
+                                                        .target_delay = 300ms,
+                                                        .max_team_delay = 1300ms,
+                                                        .first_refusal_factor = 1.5,
+                                                        .max_backlog_delay = 750ms};
+constexpr RequestBacklog::Options kServerWriteOptions = {.base_count = 4,
+                                                         .target_delay = 600ms,
+                                                         .max_team_delay = 1300ms,
+                                                         .first_refusal_factor = 1.75,
+                                                         .max_backlog_delay = 1s};
 
 // A new load may have this much time of the link pending.
 constexpr Duration kInitialBacklogTime = 200ms;
@@ -37,7 +43,7 @@ constexpr double kMinBusyUplinkUtilization = 0.8;
 // The bytes that take about as much CPU time as the handling of a request.
 constexpr uint64_t kFixedCost = 16 * kKiB;
 
-// With this expected wait, a disk applies its limit without the allowance for stalls.
+// With this expected wait, a disk allows only the backlog of a flood.
 constexpr Duration kMinLongWait = 750ms;
 
 constexpr Duration kRetryDelay = 200ms;

@@ -94,11 +94,11 @@ double RequestBacklog::UpdateThreshold(TimePoint now, const Team& team, const Re
   double factor = options_.max_excess_factor;
   const bool is_persistent = now - excess_start_time_ >= options_.max_excess_duration &&
                              late_request_time_ > excess_start_time_;
-  if (IsRefusing(now) || is_persistent || team.max_delay >= options_.max_team_delay ||
-      conditions.has_long_queue) {
+  if (IsRefusing(now) || is_persistent || team.max_delay >= options_.max_team_delay) {
     factor = 1;
-  } else if (recent_arrivals_.GetValue(now) >=
-             options_.flood_factor * recent_completions_.GetValue(now)) {
+  } else if (conditions.has_long_queue ||
+             recent_arrivals_.GetValue(now) >=
+                 options_.flood_factor * recent_completions_.GetValue(now)) {
     factor = options_.flood_factor;
   }
   return std::min(factor * limit, max_threshold);

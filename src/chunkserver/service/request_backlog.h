@@ -27,10 +27,10 @@ class RequestBacklog {
     // Random arrivals and stalls exceed the limit below the capacity, too. The first refusal thus
     // needs a backlog that has exceeded it for `max_excess_duration` and has had a request delayed
     // by `max_latency`; or a request of the same team that is delayed by `max_team_delay`; or
-    // Conditions::has_long_queue; or a backlog of `max_excess_factor` times the limit; or of
-    // `flood_factor` times while requests arrive that many times faster than they complete.
+    // a backlog of `max_excess_factor` times the limit; or of `flood_factor` times while requests
+    // arrive that many times faster than they complete, or with Conditions::has_long_queue.
     // A team that requests less than its fair share is exempt until it has `max_team_delay`.
-    Duration max_team_delay = 1300ms;
+    Duration max_team_delay = 2s;
     Duration max_latency = 1s;
     Duration max_excess_duration = 3s;
     double max_excess_factor = 3;

@@ -47,14 +47,23 @@ TEST_F(RequestBacklogTest, FloodIsFirstRefusedAtTwiceTheLimit) {
 
 TEST_F(RequestBacklogTest, ExcessIsRefusedOnceARequestOfTheTeamIsDelayed) {
   EXPECT_EQ(OfferRequests(1, 12), 12);
-  now_ += 1200ms;
+  now_ += 1900ms;
   EXPECT_EQ(OfferRequests(1, 1), 1);
   now_ += 100ms;
   EXPECT_EQ(OfferRequests(1, 1), 0);
 }
 
-TEST_F(RequestBacklogTest, ExcessIsRefusedAtOnceBesideALongQueue) {
-  EXPECT_EQ(OfferRequests(1, 12), 12);
+TEST_F(RequestBacklogTest, LongQueueLowersTheFirstRefusalToTwiceTheLimit) {
+  OfferRequests(1, 40, /*is_congested=*/false);
+  ReleaseRequests(1, /*has_run=*/true);
+  OfferRequests(1, 70, /*is_congested=*/false);
+  // After this second the limit is about 30, and the arrivals are no flood.
+  for (int index = 0; index < 40; ++index) {
+    now_ += 25ms;
+    OfferRequests(1, 1, /*is_congested=*/false);
+    backlog_.ReleaseRequest(now_, 1, last_id_, /*has_run=*/true);
+  }
+  EXPECT_EQ(OfferRequests(1, 1), 1);
   EXPECT_FALSE(backlog_.TryAdmitRequest(
       now_, {1, ++last_id_, kCost},
       {.bandwidth = bandwidth_, .is_congested = true, .has_long_queue = true}));
