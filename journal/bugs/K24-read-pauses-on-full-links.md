@@ -35,3 +35,20 @@ had caused gaps of 5.6 and 9.8 s in two real runs, long after the fault. Eight s
 Three real runs on a machine with a load of 110 gave 5.0, 5.3 and 6.1 s, so the bound is still missed. In three earlier ones, the gaps after the fault were at most 3.9 s, and the longer ones preceded it.
 
 **What remains.** A server could send the oldest piece of each stream first, so that a redirected piece does not wait behind read-ahead.
+
+**With the cache for oversubscribed uplinks.** The **simulated** pauses are unchanged, and the test keeps its 6 s. Each row is one sweep over the first schedules.
+
+| Variant | Schedules | Seconds | Above 5 s |
+|---|---|---|---|
+| Only repeated blocks count towards a redirect | 27 | 2.4 to 5.6 | 1 |
+| All bytes of a popular chunk count | 18 | 2.8 to 6.1 | 1 |
+| That; loading replies count as queue; cached reads get at least half of the link, and fetches 90% | 18 | 2.4 to 5.0 | 0 |
+| Loading replies count; a late read passes the cache's queue; a window of 0.5 s | 18 | 2.4 to 4.8 | 0 |
+| That; all bytes count; cached reads get at least half | 18 | 2.6 to 4.9 | 0 |
+| The first row, with redirected bytes counted and shared loads as hits | 15 | 2.7 to 5.7 | 3 |
+| That, and loading replies count (**kept**) | 15 | 3.1 to 5.1 | 1 |
+| That, and fetches get 90% | 15 | 3.1 to 4.5 | 0 |
+
+No variant left a margin that would hold for 100 schedules. The last is the one to try next; its cost for repairs and for readers of other files was not measured.
+Traces show that the long pauses are sums: a queue of up to 2 s, 1.1 s to detect each silent cache server, of which a read can meet two, and 2 to 4 s for a load whose server must itself
+detect a silent replica and then queues at another. Direct reads from a replica that holds several of the files took over 4 s without any failure.
