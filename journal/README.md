@@ -95,6 +95,7 @@ current product.
 
 - [Replica format](replica-format.md)
 - [Refusing an overload that many clients cause together](request-admission.md)
+- [One estimate of a chunkserver's bandwidth](bandwidth-estimate.md)
 - [A block cache, and temporary copies of popular files](popular-files.md)
 - [Dense servers](dense-servers.md)
 - [The cost of the file system's journal](file-system-journal.md)

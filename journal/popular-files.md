@@ -82,3 +82,52 @@ code 10%. No change of the cache would therefore gain much.
 
 A block remembers its readers for as long as each follows the last within two seconds. In two simulated series of consecutive reads of 1,500 MiB, a later reader got 327 and 371 MB/s instead of over 1,000.
 A trace of one showed the narrow window of a popular file for 3 s. That was not changed.
+
+## Oversubscribed uplinks
+
+The cache of 0.4.0 took a server's equal share of the uplink as its link, and one redirect moved a whole file to the cache servers. `bench/popular_files.py` **simulates** eight racks of 40 servers
+with 40 MB/s, with one seed for each cell. Each cell is *without the cache; before; after*. Admission and placement changed between the runs before and after, and the runs without the cache are the later ones.
+The columns up to 10:1 precede the last change below.
+
+| Workload | 1:1 | 3:1 | 10:1 | 40:1 |
+|---|---|---|---|---|
+| 4 whole reads, MB/s | 757; 757; 757 | 528; 292; 527 | 527; 156; **499** | 265; 64; 263 |
+| 32 whole reads, MB/s | 227; 1,107; 1,086 | 192; 386; 1,130 | 198; 116; 798 | 150; 46; 237 |
+| 128 whole reads, MB/s | 127; –; 605 | 122; –; 590 | 120; –; 569 | 121; –; 247 |
+| Random in 96 MiB, p99 in ms | 203; 193; 193 | 193; 208; 202 | 194; 1,220; 198 | 423; 10,185; 292 |
+| Random in one chunk of 16 MiB, beyond its replicas: p99 | 2,034; 513; 695 | 2,003; 967; 612 | 1,896; 3,299; 631 | 2,615; 11,675; 648 |
+| The same: refused, % | 29; 3; 2 | 28; 7; 2 | 29; 72; 2 | 35; 87; 3 |
+| Random in one chunk of 80 MiB, p99 | 381; –; 301 | 374; –; 298 | 386; –; 343 | 795; –; **1,039** |
+| Random in 1 GiB after a shared header, p99 | 147; 200; 147 | 185; 394; 191 | 186; 2,514; 172 | 586; 15,161; 566 |
+| Zipf over 32 files with 30% appends, p99 of reads | 170; 193; 190 | 170; 176; 177 | 204; 1,149; 211 | 550; 3,154; **753** |
+| The same load on one large file, p99 | 165 | 128 | 132 | 628 |
+| Zipf, only reads, p99 | 178; 193; 188 | 186; 283; 204 | 204; 1,632; 195 | 368; 8,363; 382 |
+| The same load on one large file, p99 | 171 | 160 | 126 | 396 |
+
+On separate machines with the brief's proportions, the p99 of shared files fell from 1.23 to 0.29 s, against 0.51 without the cache. That was one run, before the last two changes.
+
+| Step, each with the earlier ones, at 40:1 | 32 whole reads, MB/s | p99 of the large file; of Zipf with appends, ms |
+|---|---|---|
+| 0.4.0 | 46 | 15,161; 3,154 |
+| Limits from [the estimate](bandwidth-estimate.md); only repeated blocks count towards a redirect; a reader stays only with four hits in five | 139 | 1,177; 1,507 |
+| Paced at the host's rate instead | 113 | 1,548; 666 |
+| The threshold of a redirect is fixed, not estimated | 110 | 1,058; 589 |
+| Consecutive segments go to different racks | 264 | 1,119 |
+| *Rejected:* paced at the estimate whenever the uplink is 80% full | 212 | 1,100. One chunk of 80 MiB had 2,213 instead of 610 |
+| Paced at it from 90%, but never below a quarter of the host link; a new request skips the replicas only for a redirected chunk | | 929 |
+
+Those steps cost 64 readers on the reference hardware 14 to 21%, which the matrix did not show: the leading readers miss every segment, returned to the replicas, and filled the links that the fetches need.
+
+| 64 readers of 256 MiB on 40 reference servers | MB/s |
+|---|---|
+| 0.4.0 | 3,649 |
+| The steps above | 3,149; with other placements 2,885 to 3,010 |
+| Only: redirected bytes count towards the threshold | 3,248 |
+| Only: a load that others share counts as a hit | 3,432 |
+| Both (kept) | 3,626; 3,546 and 3,566 with two other seeds |
+
+The last change counts loading replies in a cache server's queue. See [the pauses on full links](bugs/K24-read-pauses-on-full-links.md).
+
+**What stands in the way.** With eight racks at 40:1, the replicas of a few chunks already use most uplinks, so a redirect adds a fetch and gains little. Two p99 are then 31 and 37% above those without the cache,
+at similar or lower medians. The longest wait of 32 whole reads is 3.4 s instead of 1.4, and beside 128 readers another file is read at 3 MB/s instead of 12, because the crowd now fills every uplink.
+A replica would need the load of the other racks to know that. A shorter p99 than that of unshared files needs hits, and Zipf at 3:1 and 10:1 is 28 to 60% above it, with or without the cache: readers of one chunk collide on its three replicas.
