@@ -104,7 +104,7 @@ The columns up to 10:1 precede the last change below.
 | Zipf, only reads, p99 | 178; 193; 188 | 186; 283; 204 | 204; 1,632; 195 | 368; 8,363; 382 |
 | The same load on one large file, p99 | 171 | 160 | 126 | 396 |
 
-On separate machines with the brief's proportions, the p99 of shared files fell from 1.23 to 0.29 s, against 0.51 without the cache. That was one run, before the last two changes.
+On separate machines with the brief's proportions, the p99 of shared files fell from 1.23 to 0.29 s, against 0.51 without the cache. With 12,000 servers at 40:1 it was 0.37 s, against 0.92. Each was one run, before the changes for the reference crowd below.
 
 | Step, each with the earlier ones, at 40:1 | 32 whole reads, MB/s | p99 of the large file; of Zipf with appends, ms |
 |---|---|---|

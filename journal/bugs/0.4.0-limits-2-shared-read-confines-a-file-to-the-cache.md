@@ -8,3 +8,5 @@
 See [the measurements](../popular-files.md#oversubscribed-uplinks).
 
 **Test.** `SharedHeaderDoesNotMoveRandomReadsToTheCacheServers`.
+The original script has **not passed**: it ran only at load averages of 140 to 400, at which its reads were slow before the header, and its control failed too (p99 of 12.6 s against 20.6).
+Simulated with its parameters, the p99 is 185 ms, and 242 without the cache.
