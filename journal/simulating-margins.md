@@ -42,9 +42,9 @@ All are from simulation only. A seed replays only on its revision.
 | A crowded cold stripe is never spread | Two matchings disagreed, so each survey's move was dropped | Fixed, 1c989d27 |
 | Three simultaneous moves put five members of a standard stripe on one server set, in five racks of two with one rack lost | Not found | Seen once, before 426b45ca |
 
-## Still open
+## The last finds
 
-On c8b4bcdd, 5 of the `parity` seeds 3001 to 3200 failed, and 1 of 124 `cold` seeds from 3001 on. The checks are therefore an option, and CI does not run them. No seed lost data of a file.
+On c8b4bcdd, 5 of the `parity` seeds 3001 to 3200 failed, and 1 of 124 `cold` seeds from 3001 on. No seed lost data of a file.
 
 | Seeds | Violation | Cause |
 |---|---|---|
@@ -52,6 +52,17 @@ On c8b4bcdd, 5 of the `parity` seeds 3001 to 3200 failed, and 1 of 124 `cold` se
 | `parity` 3200 | A change of replicas in a standard stripe takes a chunk from three servers to two, without a detectably silent server | Not traced |
 | `cold` 3099 | After a rack returns, trims take a cold file from six servers to five | Simultaneous trims of members with three copies each count on the other's surplus replica |
 | `parity` 3078 | A vacant member without any replica is held for a backup after its stripe is replaced, so nothing can rebuild it | The hold of a replaced stripe includes that member |
+
+## After the fixes
+
+The fixes are for [silent servers](bugs/0.4.0-simulator-2-changes-count-on-silent-servers.md), [simultaneous trims](bugs/0.4.0-simulator-3-simultaneous-trims.md) and
+[the vacant member](bugs/0.4.0-simulator-4-replacement-precedes-a-rebuild.md). Other changes altered all schedules, so the six seeds prove nothing by passing. Each fix has a directed test instead.
+
+| Revision | `parity` | `cold` | Failures |
+|---|---|---|---|
+| Without the fix of reductions | 0 of 120 | 1 of 41 | A reduction beside a member with a silent replica |
+| e8a184f9 | 0 of 120 | 2 of 81 | The harness asked for the cold class while too few servers were left, and treated the refusal as a failure. A resumed encoding job had a share of the rate that rounded to zero, and never ended; that share now has a lower bound |
+| With that bound | 0 of 100 | 0 of 40 | |
 
 ## Cost
 

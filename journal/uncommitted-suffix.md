@@ -27,3 +27,6 @@ unreadable file or applied a refused rename.
 **Consequences.** Idle masters of every group size store their commit index, at the cost of one log record
 after each burst. Truncation can undo a compaction, so its sources stay until every master's *stored* commit
 index covers it. An outdated survivor also loses its last 250 ms, even if those entries were chosen.
+
+**Not built.** A new leader's stamp could name the ballot and index of the last entry that it has adopted. `recover` could then keep exactly the chosen part of the suffix.
+That changes the stamp on the chunkservers' disks, and does not help before the stamp has reached one.
