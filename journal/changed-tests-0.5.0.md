@@ -5,7 +5,7 @@ The review compared 918f0438 with a4098826 by reading; it ran no test. Pure addi
 | Test | What changed | Verdict |
 |---|---|---|
 | `SilentRackTest.ReadsOnFullLinksLeaveASilentRackWithinFiveSeconds` | The limit is 6 s instead of 5 s, and the name omits it. A strict expected failure holds 100 schedules to 5 s | **WEAKER.** The old test depended on its schedule (N83), but asserted a real promise, and the latency (N57) is not fixed. A pause of 5 to 6 s fails nothing |
-| `OverloadFactorTest.ExcessIsRefusedIfOneLinkLimitsManyDisks/0` | The p99 limit at the factor 1.25 is 2.7 s instead of 2 s. A strict expected failure holds 24 seeds to 2 s | **WEAKER**, for the same reason (N56, N83). A p99 of 2 to 2.7 s fails nothing. The factors 2 and 5 keep 2 s |
+| `OverloadFactorTest.ExcessIsRefusedIfOneLinkLimitsManyDisks/0` | The p99 limit at the factor 1.25 is 2.7 s instead of 2 s. A strict expected failure holds 24 seeds to 2 s | **WEAKER**, for the same reason (N56, N83). A p99 of 2 to 2.7 s fails nothing. The factors 2 and 5 keep 2 s. The limit has since been [restored](bugs/0.4.0-N56-late-first-refusal.md) |
 | `test_entries_that_the_destination_has_lost_are_restored` | The moved directory is a separate step, which is a conflict and needs `--overwrite` | As strict, after a correction: the silent repair of the move was mirror-6, and the lost entries are still restored without the option |
 | `test_reports_tell_a_degraded_stripe_from_a_lost_one` | Expects 2 tolerated racks instead of 1, and "4 more members" in the details instead of the first line. Waits while `status` says NOT CHECKED | As strict, after a correction: the old count and line were dashboard-3 and dashboard-1, and the first checked report must be right |
 | Expected failure `test_fsync_does_not_wait_for_a_rename_after_an_eviction`; `test_fsync_beside_a_rename_completes_after_an_eviction` | Now the regular `test_fsync_does_not_wait_for_a_rename[evicted]`, and the expected failure `test_unprivileged_fsync_does_not_wait_for_a_rename` | Stricter for a privileged mount, where N42 is fixed. As strict without `CAP_SYS_ADMIN`, after a correction: the stall is shown, and an `fsync` that does not complete fails the test |
