@@ -9,5 +9,5 @@ Consecutive segments also went to servers of one rack.
 See [the measurements](../popular-files.md#oversubscribed-uplinks).
 
 **Test.** `CrowdGetsMoreThanTheUplinksOfTheReplicas`.
-The original script ran at load averages of 140 to 400. It passed once in three runs, with a p99 of 2.3, 3.4 and 3.6 s against its limit of 2.5, and 1 to 2% refused instead of 21 to 25.
-Its control, beside the run that passed, failed with 2.9 s. Simulated with its parameters, the p99 is 0.3 s with and without the cache.
+The original script ran at load averages of 140 to 400. It passed twice in four runs, with a p99 of 0.4, 2.3, 3.4 and 3.6 s against its limit of 2.5, and 0 to 2% refused instead of 21 to 25.
+Its control, beside the second of those, failed with 2.9 s. Simulated with its parameters, the p99 is 0.3 s with and without the cache.
