@@ -20,10 +20,10 @@ DATA_MEMBER_COUNT = 12
 MEMBER_COUNT = 18
 
 
-def start_cluster(cluster, topology=TEN_RACKS, deletion_delay="100ms"):
+def start_cluster(cluster, topology=TEN_RACKS, deletion_delay="100ms", settings=None):
     """Returns two standard files, which together fill one stripe of RS(12,6)."""
     cluster.start_nodes(*topology, "--chunk-size=1MiB", settings={
-        "gc.deletion_delay": deletion_delay, "liveness.dead_timeout": "5s"})
+        "gc.deletion_delay": deletion_delay, "liveness.dead_timeout": "5s", **(settings or {})})
     contents = {"/cold/a": generate_bytes(5 * MIB, "a"), "/cold/b": generate_bytes(7 * MIB, "b")}
     cluster.run_command("mkdir", "/cold")
     for path, content in contents.items():
@@ -93,7 +93,8 @@ def test_only_a_key_with_write_access_sets_the_class(cluster):
 
 
 def test_reduction_keeps_no_damaged_replica(cluster):
-    contents = start_cluster(cluster)
+    # A standard stripe can start before the cold one, and its parity would add replica files.
+    contents = start_cluster(cluster, settings={"parity.enable": "false"})
     cluster.run_command("background", "--set=scrub=0%")
     create_backup(cluster, "backup")
     wait_for_blocked_reduction(cluster, "backup")
