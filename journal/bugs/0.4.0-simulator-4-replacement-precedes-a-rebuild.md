@@ -10,4 +10,5 @@
 
 **Test.** `StripeReleaseTest.ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup`.
 
-**Limit.** A loss that the masters do not know yet cannot delay the replacement. The simulator therefore no longer demands the repair of a chunk that it has destroyed itself, if no file and no stripe contains it and no replica is intact.
+**Limit.** A loss that the masters do not know yet cannot delay the replacement. The simulator's checker was first exempted from that case. A reviewing model showed that the exemption also accepted
+the original failure, so it was removed, and the case is a known issue.

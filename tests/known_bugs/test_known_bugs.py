@@ -36,6 +36,8 @@ TIMING_DEPENDENT_SCRIPTS = [
     "degraded_read_fails_beside_slow_member.py",
     "gateway_with_many_teams_runs_out_of_descriptors.py",
     "lossy_links_slow_repair.py",
+    "one_shared_read_confines_a_file_to_cache_servers.py",
+    "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",

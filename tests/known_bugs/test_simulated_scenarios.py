@@ -1,6 +1,7 @@
 """Judges the measurements of `known_bug_scenarios`, which are in simulated time."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -87,6 +88,19 @@ def test_reads_on_full_links_leave_a_silent_rack_within_five_seconds(measure_sce
         seconds = measure_scenario(
             f"SilentRackBesideReadersOnFullLinks/{index}", "max_wait_seconds")
         check_promise(seconds <= 5, f"a reader waited for {seconds} s in schedule {index}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_admitted_appends_of_mixed_sizes_wait_under_two_seconds():
+    """The worst of three seeds decides. The load is above the capacity of the three disks."""
+    for seed in range(1, 4):
+        output = subprocess.check_output(
+            [SCENARIO_BINARY.with_name("overload_benchmark"), "100", "--factors=2", "--racks=3",
+             "--servers-per-rack=1", "--remote-hosts", "--request-kib=65536",
+             "--small-request-kib=1024", "--read-fraction=0", "--seconds=20", "--file-mib=64",
+             f"--seed={seed}"], text=True, timeout=SCENARIO_TIMEOUT_SECONDS)
+        idle_p99_ms, p99_ms = map(int, re.findall(r"p99_ms=(\d+)", output))
+        check_promise(p99_ms - idle_p99_ms <= 2000, f"seed {seed}: {output}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "common/clock.h"
-#include "common/identifiers.h"
 
 namespace rackfs {
 
@@ -24,8 +23,6 @@ struct FaultRecord {
   std::set<std::string> lost_servers;
   // The servers that send heartbeats, but that no other server can reach.
   std::set<std::string> blocked_servers;
-  // The members of stripes of which every replica was destroyed.
-  std::set<ChunkId> destroyed_chunk_ids;
 };
 
 }  // namespace rackfs

@@ -269,11 +269,7 @@ absl::Status InvariantChecker::AuditChunks(const ClusterState& state,
     if (requires_repair && cold_stripe != nullptr && chunk_id == cold_stripe->chunk_ids.back()) {
       RETURN_IF_ERROR(CheckColdSpread(state, *cold_stripe));
     }
-    // A held member can leave its stripe before the masters learn that it has been destroyed.
-    const bool is_irrecoverable = racks.empty() && faults_.destroyed_chunk_ids.contains(chunk_id) &&
-                                  chunk.referenced_bytes == 0 &&
-                                  state.GetStripes().ListStripesOfChunk(chunk_id).empty();
-    if (racks.size() < chunk.GetCopyCount() && !is_irrecoverable) {
+    if (racks.size() < chunk.GetCopyCount()) {
       return absl::InternalError(
           absl::StrFormat("chunk_id=%016x length=%d is_sealed=%d replicas:%s", chunk_id,
                           +chunk.length, +chunk.is_sealed, findings));

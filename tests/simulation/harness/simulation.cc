@@ -219,7 +219,7 @@ class Simulation {
     };
     RETURN_IF_ERROR(WaitForCondition(check_is_protected));
     SeededRandom& random = world_.GetRandom();
-    const bool is_readable = DestroyRandomMembers(cluster_, fault_record_);
+    const bool is_readable = DestroyRandomMembers(cluster_);
     if (random.DrawBernoulli(0.5)) {
       world_.RunFor(random.GetDuration(0s, 5s));
       if (ServerNode* leader = cluster_.FindLeader()) {

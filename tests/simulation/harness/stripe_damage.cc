@@ -57,7 +57,7 @@ absl::Status CheckIsEncoded(SimulatedCluster& cluster) {
                                              status->chunks().ShortDebugString()));
 }
 
-bool DestroyRandomMembers(SimulatedCluster& cluster, FaultRecord& faults) {
+bool DestroyRandomMembers(SimulatedCluster& cluster) {
   const StripeTable::Shards& shards =
       cluster.FindLeader()->master->GetState()->GetClusterState().GetStripes().GetShards();
   std::vector<const Stripe*> stripes;
@@ -75,7 +75,6 @@ bool DestroyRandomMembers(SimulatedCluster& cluster, FaultRecord& faults) {
         chunk_ids[random.GetBelow(count == 0 ? stripe.GetDataChunkIds().size() : chunk_ids.size())];
     std::erase(chunk_ids, chunk_id);
     DeleteReplicaFiles(cluster, chunk_id);
-    faults.destroyed_chunk_ids.insert(chunk_id);
   }
   return member_count < stripe.parity_count;
 }

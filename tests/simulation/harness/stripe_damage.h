@@ -1,6 +1,5 @@
 #pragma once
 
-#include "simulation/harness/fault_record.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace rackfs {
@@ -11,6 +10,6 @@ absl::Status CheckIsEncoded(SimulatedCluster& cluster);
 
 // Deletes every replica file of some members of a random stripe, if there is one: a data member,
 // and at most as many as it has parity. Returns true if they are fewer. Requires CheckIsEncoded().
-bool DestroyRandomMembers(SimulatedCluster& cluster, FaultRecord& faults);
+bool DestroyRandomMembers(SimulatedCluster& cluster);
 
 }  // namespace rackfs
