@@ -109,3 +109,20 @@ Its third run of A failed in the harness, because B relinked the load program.
 | Peak link share, % | 24.0, 24.0, 24.0 | 24.0, 23.9 | 24.1, 24.0, 24.0 | 24.9, 24.0, 24.0 |
 | MiB per seek | 2.51, 2.56, 2.52 | 2.58, 2.67 | 2.04, 2.05, 2.02 | 2.06, 2.07, 2.03 |
 | CPU wait, s | 2, 3, 1 | 4, 4, 1 | The same | The same |
+
+**Series 3** ran one cluster at 540 MB/s with `--file-mib 256`, whose short repair favors both commits. To save time, only 6b439740 had `--encoded-mib 1024`. It has the three kept changes, and tolerates longer queues before a refusal.
+**The host was contended in the last three runs**, so this series neither shows nor refutes that 6b439740 sustains the load.
+
+| | 0.4.0 | 6b439740 |
+|---|---|---|
+| CPU wait, s | 1, 1, **848** | 1, **962**, **500** |
+| Stripes before the fault | 0 | 3, 3, 3 |
+| Goodput, MB/s | 535, 535, 513 | 542, 502, 543 |
+| p99 of admitted requests, ms | 807, 777, **2,245** | 876, **2,007**, **1,268** |
+| Refused | 0, 0, **485** | 0, **807**, **1** |
+| Longest wait, s | 1.4, 1.6, **5.2** | 1.5, **4.0**, **2.3** |
+| Repair / bound, s | 62/67, 61/67, **81/67** | 62/72, 70/70, 70/72 |
+| Peak link share, % | 24.1, 24.0, 23.9 | 23.6, 21.0, 23.9 |
+| Disks busy while copying, % | 92, 91, 80 | 93, 79, 91 |
+
+Not measured: the published files of 1,024 MiB, loads between 540 and 590 MB/s, the fault-free load, and each change by itself on real processes.
