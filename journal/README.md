@@ -9,6 +9,7 @@ current product.
 ## Measurements and reviews
 
 - [Where the time goes with 12,000 chunkservers](where-the-time-goes.md)
+- [The main job on separate machines, before and after the work on its limits](fleet-runs.md), and [its tables](fleet-tables.md)
 - [The benchmark of the main job](main-job-benchmark.md)
 - [Single transfers, popular files and overload in the main job](main-job-scenarios.md)
 - [The main job on 100 machines](hundred-machines.md)

@@ -73,4 +73,4 @@ stay at 58%. So the speed work must change the coordination, and not the cost of
 - Hosts and disks had no cap and no seeks. The restart was a kill, which keeps unsynced data, and no bit was flipped.
 - In the run beside rebalancing, 1.2% of the requests named files that did not exist, and are not counted.
 
-The next table needs two runs: the full count for the masters, and fewer racks with the brief's proportions for the data path.
+[The next table](fleet-runs.md) needs two runs: the full count for the masters, and fewer racks with the brief's proportions for the data path.
