@@ -78,6 +78,7 @@ current product.
 - [Degraded reads and rebuilds of cold chunks](cold-data-path.md)
 - [Zones, and one redundancy policy](zones.md)
 - [Placement of stripes, and active copysets](stripe-placement.md)
+- [The concurrency of encoding](encoding-concurrency.md)
 - [Placement and registration after a restart](placement-after-a-restart.md)
 - [Copysets without stored state](placement.md)
 - [The scatter width, and the growth of copysets](durability.md)
@@ -96,6 +97,7 @@ current product.
 
 - [Replica format](replica-format.md)
 - [Refusing an overload that many clients cause together](request-admission.md)
+- [Admission by bytes](admission-by-bytes.md)
 - [One estimate of a chunkserver's bandwidth](bandwidth-estimate.md)
 - [A block cache, and temporary copies of popular files](popular-files.md)
 - [Dense servers](dense-servers.md)
