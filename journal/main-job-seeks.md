@@ -126,3 +126,17 @@ Its third run of A failed in the harness, because B relinked the load program.
 | Disks busy while copying, % | 92, 91, 80 | 93, 79, 91 |
 
 Not measured: the published files of 1,024 MiB, loads between 540 and 590 MB/s, the fault-free load, and each change by itself on real processes.
+
+**Series 4** is of 5d754c0e, with `--encoded-mib 1024 --file-mib 512` for both commits, beside topology B at 260 MB/s with files of 256 MiB. **Seed 2 failed on an idle host**, so the requirement is missed.
+The faster repair and the earlier refusals are the suspects; neither was isolated.
+
+| | 0.4.0 | 5d754c0e |
+|---|---|---|
+| CPU wait, s | 2, 2, **423** | 2, 2, 78 |
+| Stripes before the fault | 4, 3, 3 | 4, 3, 4 |
+| p99 of admitted requests, ms | 897, 874, 882 | 932, **1,127**, 883 |
+| Refused | 0, 0, 0 | 0, **68** of 12,724, 0 |
+| Longest wait, s | 1.6, 1.6, **2.03** | 1.6, **2.8**, 1.7 |
+| Repair / bound, s | 97/103, 103/103, 108/108 | 94/104, 92/103, 91/101 |
+| Chunkservers' CPU, s/GiB | 7.4, 6.9, 8.2 | 8.3, 7.9, 7.9 |
+| Topology B: p99, ms | 697, 622, 690 | 587, 637, 652 |
