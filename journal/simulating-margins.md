@@ -63,6 +63,7 @@ The fixes are for [silent servers](bugs/0.4.0-simulator-2-changes-count-on-silen
 | Without the fix of reductions | 0 of 120 | 1 of 41 | A reduction beside a member with a silent replica |
 | e8a184f9 | 0 of 120 | 2 of 81 | The harness asked for the cold class while too few servers were left, and treated the refusal as a failure. A resumed encoding job had a share of the rate that rounded to zero, and never ended; that share now has a lower bound |
 | With that bound | 0 of 100 | 0 of 40 | |
+| c7796f8a, seeds from 20001, without the exemption for destroyed chunks | 0 of 600 | 0 of 250 | |
 
 ## Cost
 

@@ -11,3 +11,5 @@ See [the measurements](../popular-files.md#oversubscribed-uplinks).
 The original script passed **once in five runs**, at load averages of 140 to 400, and needs a run on idle cores. That run had a p99 of 0.43 s, and a simultaneous one without the cache 0.41.
 In two of the failures, reads were already slow before the header, and a simultaneous control failed too. The other two had a p99 of 2.1 and 2.6 s and no control.
 One of those had only 25 MB of cache hits, so the file was not confined, but their cause is not established. Simulated with the script's parameters, the p99 is 185 ms, and 242 without the cache.
+
+**On idle cores**, at c7796f8a, the original script passed with no refusal and a p99 of 0.16 s. Its copy also passed in one run of CI.
