@@ -5,6 +5,8 @@ For each release, run with its binary:
     RACKFS_BINARY=... python3 tests/cluster/stored_cluster.py
 """
 
+import contextlib
+import fcntl
 import hashlib
 import json
 import shutil
@@ -88,16 +90,21 @@ def populate_team(cluster, name):
     run_s3_requests(cluster, team, name)
 
 
+def create_cluster(cluster, host, *topology, settings=None):
+    """Leaves the configuration of a cluster on `host`, without any data."""
+    cluster.start_nodes(*topology, "--chunk-size=1MiB", settings={
+        "trash.lifetime": "36500d", "staging.lifetime": "36500d", **(settings or {})})
+    cluster.stop_nodes()
+    for path in cluster.directory.glob("rack*"):
+        shutil.rmtree(path)
+    for path in cluster.directory.rglob("*.toml"):
+        path.write_text(path.read_text().replace("127.0.0.1", host))
+
+
 def populate_cluster(cluster):
     """The team `early` precedes the snapshot and the backup; `late` is only in the log."""
     directory = cluster.directory
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB",
-                        settings={"trash.lifetime": "36500d", "staging.lifetime": "36500d"})
-    cluster.stop_nodes()
-    for path in directory.glob("rack*"):
-        shutil.rmtree(path)
-    for path in directory.rglob("*.toml"):
-        path.write_text(path.read_text().replace("127.0.0.1", HOST))
+    create_cluster(cluster, HOST, "--racks=3", "--chunkservers-per-rack=1")
     cluster.start_nodes(settings={"paxos.snapshot_log_size": "4KiB"})
 
     populate_team(cluster, "early")
@@ -116,19 +123,29 @@ def populate_cluster(cluster):
     cluster.signal_nodes()
 
 
-def write_archive():
+@contextlib.contextmanager
+def unpack_cluster(cluster, name, host):
+    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{name}.tar.xz", cluster.directory)
+    # Every copy of an archive has the same addresses.
+    with open(Path(tempfile.gettempdir(), f"rackfs-{host}.lock"), "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield cluster
+        cluster.stop_nodes()
+
+
+def write_archive(populate, suffix=""):
     with tempfile.TemporaryDirectory() as directory:
         cluster = LocalCluster(Path(directory))
         try:
-            populate_cluster(cluster)
+            populate(cluster)
         finally:
             cluster.stop_nodes()
         for name in "logs", "run", "audit":
             shutil.rmtree(cluster.directory / name)
         version = cluster.run_command("--version").decode().split()[-1]
-        with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz", "w:xz") as archive:
+        with tarfile.open(ARCHIVE_DIRECTORY / f"{version}{suffix}.tar.xz", "w:xz") as archive:
             archive.add(directory, ".")
 
 
 if __name__ == "__main__":
-    write_archive()
+    write_archive(populate_cluster)

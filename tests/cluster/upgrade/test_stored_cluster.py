@@ -1,18 +1,14 @@
 """Clusters that released versions have written must open whole. stored_cluster.py writes them."""
 
-import fcntl
 import json
-import shutil
-import tempfile
 import time
-from pathlib import Path
 
 import pytest
 
 from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from s3_gateway import Gateway
-from stored_cluster import (ARCHIVE_DIRECTORY, HOST, MAX_FEATURE_LEVEL, MIN_SERVED_FEATURE_LEVEL,
-                            RELEASE_LEVELS, describe_cluster)
+from stored_cluster import (HOST, MAX_FEATURE_LEVEL, MIN_SERVED_FEATURE_LEVEL, RELEASE_LEVELS,
+                            describe_cluster, unpack_cluster)
 from test_master_groups import kill_nodes
 from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_server_quorum import start_nodes_except
@@ -23,12 +19,8 @@ requires_migration = pytest.mark.parametrize("stored_cluster", ["0.1.0", "0.2.0"
 
 @pytest.fixture(params=RELEASE_LEVELS)
 def stored_cluster(request, cluster):
-    shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{request.param}.tar.xz", cluster.directory)
-    # Every copy of an archive has the same addresses.
-    with open(Path(tempfile.gettempdir(), f"rackfs-{HOST}.lock"), "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    with unpack_cluster(cluster, request.param, HOST):
         yield cluster
-        cluster.stop_nodes()
 
 
 def get_feature_level(cluster):
