@@ -1,8 +1,18 @@
 # Two mounts that moved each other's directories showed an old parent
 
-**Found by** `test_mounts_that_move_each_others_directories_stay_current`, once, at a load average above 300 on 32 cores. **Open.**
+**Found by** `test_mounts_that_move_each_others_directories_stay_current`, once, at a load average above 300 on 32 cores.
 
-**How it showed.** After both renames had returned, `..` of an open descriptor on the other mount had the inode number of the old parent. The test accepts only the new parent or an error.
+**How it showed.** After both renames had returned, `..` of an open descriptor on the other mount had the inode number of the old parent.
 The mounts had logged "revoking a directory that the kernel has not moved".
 
-**Cause.** Not traced. Each rename holds the kernel locks that the other mount's recall needs, so the recalls end with a revocation, which may take effect late on such a machine.
+**Cause.** A late probe is enough; the crossed moves only force the revocation. There were two gaps:
+
+- The mount waited 100 ms for the lookup that revokes a directory, and then confirmed the recall whatever had happened.
+- After an expiry, a request compares the mount's node table with the masters, and fails if it may have come through an old `..`. But a correction changes that table before the kernel, so the comparison found nothing while one was running.
+
+**Fix.** The confirmation waits for the revocation, so a late one lets the delegation expire. The corrections in progress keep their own fence, which applies for as long as the delegation has expired.
+The mount's own rename of a directory with a second node waits for up to 10 s instead of 100 ms.
+
+**Test.** `test_late_probe_shows_no_old_parent` delays each probe with `strace`. Three of its four cases failed before.
+
+**Cost.** On an overloaded machine, the other client's rename can wait for the expiry, 1.8 s, instead of 1.1 s.

@@ -57,6 +57,10 @@ absl::Status DirectoryTracker::AcquireDelegation() {
 
 bool DirectoryTracker::HasExpired() {
   const MutexLock lock(mutex_);
+  return HasExpiredLocked();
+}
+
+bool DirectoryTracker::HasExpiredLocked() const {
   return delegation_ && !delegation_->IsConfirmationCurrent();
 }
 
@@ -146,13 +150,12 @@ absl::Status DirectoryTracker::ApplyChanges() {
     RETURN_IF_ERROR(mismatches.status());
     deadline = std::min(deadline, TimePoint::clock::now() + kMoveTimeout);
     bool has_failed = false;
+    ReplacePendingFence(BuildFence(*mismatches));
     for (Mismatch& mismatch : *mismatches) {
-      const std::set<uint64_t> former_ancestor_ids = ListFormerAncestors(mismatch);
-      FenceFormerAncestors(mismatch, former_ancestor_ids);
       has_failed |= !CorrectMismatch(mismatch, deadline);
-      FenceFormerAncestors(mismatch, former_ancestor_ids);
       file_ids.insert(mismatch.nodes.front().file_id);
     }
+    ReplacePendingFence({});
     if (has_failed) tasks_.Sleep(kMoveRetryDelay);
   }
   applied_version_ = changes.version;
@@ -181,8 +184,9 @@ bool DirectoryTracker::CorrectMismatch(Mismatch& mismatch, TimePoint deadline) {
       if (TimePoint::clock::now() < deadline) return false;
       spdlog::warn("revoking a directory that the kernel has not moved: file_id={}", node.file_id);
     }
+    // No confirmation may precede the revocation. If that is late, the delegation expires.
     kernel_.RetireNode(node.node_id, mismatch.is_removed ? State::kRemoved : State::kRevoked,
-                       deadline);
+                       deadline, /*revocation_deadline=*/kNoDeadline);
   }
   return true;
 }
@@ -236,8 +240,9 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
     const BlockingLock lock(expiry_check_mutex_);
     if (HasExpired()) {
       ASSIGN_OR_RETURN(const auto mismatches, FindMismatches(GetChangedIds(changes)));
-      for (const Mismatch& mismatch : mismatches)
-        FenceFormerAncestors(mismatch, ListFormerAncestors(mismatch));
+      const Fence fence = BuildFence(mismatches);
+      const MutexLock fence_lock(mutex_);
+      ActivateFence(fence);
     }
   }
   if (nodes_.GetState(node_id) == NodeTable::State::kRevoked || IsFenced(node_id, thread_id)) {
@@ -249,30 +254,47 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
 
 bool DirectoryTracker::IsFenced(uint64_t node_id, pid_t thread_id) {
   MutexLock lock(mutex_);
-  if (!fenced_node_ids_.contains(node_id) || TimePoint::clock::now() >= fence_end_time_)
+  ActivateFence(pending_fence_);
+  if (!active_fence_.ancestor_node_ids.contains(node_id) ||
+      TimePoint::clock::now() >= fence_end_time_) {
     return false;
-  std::set<uint64_t> file_ids = moved_file_ids_;
+  }
+  std::set<uint64_t> file_ids = active_fence_.moved_file_ids;
   lock.unlock();
   // Any other path looks up the moved directory by name before it can leave it.
   return MayHoldDirectory(thread_id, device_, std::move(file_ids));
 }
 
-void DirectoryTracker::FenceFormerAncestors(const Mismatch& mismatch,
-                                            const std::set<uint64_t>& node_ids) {
-  if (node_ids.empty() || !HasExpired()) return;
-  const MutexLock lock(mutex_);
-  const TimePoint now = TimePoint::clock::now();
-  if (now >= fence_end_time_) {
-    fenced_node_ids_.clear();
-    moved_file_ids_.clear();
-  }
-  for (const NodeTable::Node& node : mismatch.nodes) {
-    for (const uint64_t id : nodes_.ListSubtree(node.node_id)) {
-      if (const auto directory = nodes_.FindNode(id)) moved_file_ids_.insert(directory->file_id);
+DirectoryTracker::Fence DirectoryTracker::BuildFence(std::span<const Mismatch> mismatches) const {
+  Fence fence;
+  for (const Mismatch& mismatch : mismatches) {
+    std::set<uint64_t> ancestor_ids = ListFormerAncestors(mismatch);
+    if (ancestor_ids.empty()) continue;
+    fence.ancestor_node_ids.merge(ancestor_ids);
+    for (const NodeTable::Node& node : mismatch.nodes) {
+      for (const uint64_t id : nodes_.ListSubtree(node.node_id)) {
+        if (const auto directory = nodes_.FindNode(id)) {
+          fence.moved_file_ids.insert(directory->file_id);
+        }
+      }
     }
   }
-  fenced_node_ids_.insert(node_ids.begin(), node_ids.end());
+  return fence;
+}
+
+void DirectoryTracker::ActivateFence(const Fence& fence) {
+  if (fence.ancestor_node_ids.empty() || !HasExpiredLocked()) return;
+  const TimePoint now = TimePoint::clock::now();
+  if (now >= fence_end_time_) active_fence_ = {};
+  active_fence_.ancestor_node_ids.insert(fence.ancestor_node_ids.begin(),
+                                         fence.ancestor_node_ids.end());
+  active_fence_.moved_file_ids.insert(fence.moved_file_ids.begin(), fence.moved_file_ids.end());
   fence_end_time_ = now + kFenceDuration;
+}
+
+void DirectoryTracker::ReplacePendingFence(Fence fence) {
+  const MutexLock lock(mutex_);
+  ActivateFence(std::exchange(pending_fence_, std::move(fence)));
 }
 
 std::set<uint64_t> DirectoryTracker::ListFormerAncestors(const Mismatch& mismatch) const {

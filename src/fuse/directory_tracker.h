@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "fuse/background_tasks.h"
@@ -68,6 +69,12 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
     std::vector<FileInfo> path;
   };
 
+  // The nodes that an outdated ".." can reach, and the directories from which it can.
+  struct Fence {
+    std::set<uint64_t> ancestor_node_ids;
+    std::set<uint64_t> moved_file_ids;
+  };
+
   uint64_t GetRootId() const { return nodes_.GetFileId(NodeTable::kRootNodeId); }
   // Serves the directory that now has the path of the mount. An S3 delete purges an emptied one,
   // and the next put creates it again.
@@ -75,6 +82,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   absl::Status AcquireDelegation();
   bool HasExpired();
+  bool HasExpiredLocked() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunMaintenance();
   void RequestUpdate();
   absl::Status ApplyChanges();
@@ -83,8 +91,11 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
 
   std::set<uint64_t> GetChangedIds(const DirectoryChanges& changes) const;
   absl::StatusOr<std::vector<Mismatch>> FindMismatches(const std::set<uint64_t>& file_ids);
-  // After an expiry, makes CheckNode() fail for the ancestors that ".." should no longer reach.
-  void FenceFormerAncestors(const Mismatch& mismatch, const std::set<uint64_t>& node_ids);
+  Fence BuildFence(std::span<const Mismatch> mismatches) const;
+  // After an expiry, makes CheckNode() apply `fence` for a limited time.
+  void ActivateFence(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Passes the previous `pending_fence_` to ActivateFence().
+  void ReplacePendingFence(Fence fence);
   bool IsFenced(uint64_t node_id, pid_t thread_id);
   std::set<uint64_t> ListFormerAncestors(const Mismatch& mismatch) const;
 
@@ -112,9 +123,10 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   std::shared_ptr<ReadDelegation> delegation_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<ChangeBatch> last_batch_ ABSL_GUARDED_BY(mutex_) =
       std::make_shared<ChangeBatch>();
-  std::set<uint64_t> fenced_node_ids_ ABSL_GUARDED_BY(mutex_);
-  // The directories from which ".." can lead to the fenced nodes.
-  std::set<uint64_t> moved_file_ids_ ABSL_GUARDED_BY(mutex_);
+  // For the corrections in progress, which FindMismatches() does not see because the NodeTable
+  // changes before the kernel does. It applies while the delegation has expired.
+  Fence pending_fence_ ABSL_GUARDED_BY(mutex_);
+  Fence active_fence_ ABSL_GUARDED_BY(mutex_);
   TimePoint fence_end_time_ ABSL_GUARDED_BY(mutex_);
 };
 

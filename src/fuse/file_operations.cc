@@ -629,6 +629,7 @@ absl::Status FileSystem::CompleteOperations() {
   replies_.WaitUntilEmpty();
   sizes_.Cancel();
   pages_.Cancel();
+  dentries_.Cancel();
   tasks_.Stop();
   tracker_->Stop();
   crash_handler_.reset();

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import is_process_stopped, wait_until
+from local_cluster import CommandLine, is_process_stopped, wait_until
 
 MNT_FORCE = 1
 MNT_DETACH = 2
@@ -54,6 +54,17 @@ def run_abortable_mount(cluster, mount_point, *options):
             # Unlike `umount`, this does not look up the mount point. MNT_FORCE ends all requests.
             ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE | MNT_DETACH)
             process.kill()
+
+
+def create_injected_client(cluster, trace_file, *injections):
+    """Returns a command line whose threads have each "CALL:FAULT" of strace's --inject."""
+    client = CommandLine(cluster.config_file)
+    # LeakSanitizer cannot attach to a traced process.
+    client.environment["LSAN_OPTIONS"] = "detect_leaks=0"
+    call_names = ",".join(injection.split(":")[0] for injection in injections)
+    client.program[:0] = ["strace", "-D", "-f", "--seccomp-bpf", "-o", trace_file,
+                          f"--trace={call_names}", *(f"--inject={text}" for text in injections)]
+    return client
 
 
 @contextlib.contextmanager

@@ -14,6 +14,8 @@ namespace {
 // Even after the deadline, a lookup that no lock delays gets the time to complete.
 constexpr Duration kMinLookupTimeout = 100ms;
 constexpr Duration kLookupPollInterval = 2ms;
+// Ends the wait of a rename for a lookup that needs its locks. Load alone must not reach it.
+constexpr Duration kOwnRevocationTimeout = 10s;
 // Covers the time that a thread needs to apply a reply.
 constexpr Duration kMoveRecordLifetime = 5s;
 
@@ -56,7 +58,8 @@ bool KernelDirectories::MoveNode(const NodeTable::Node& node, std::span<const Fi
   return !nodes_.FindNode(node.node_id);
 }
 
-void KernelDirectories::RetireNode(uint64_t node_id, NodeTable::State state, TimePoint deadline) {
+void KernelDirectories::RetireNode(uint64_t node_id, NodeTable::State state, TimePoint deadline,
+                                   TimePoint revocation_deadline) {
   std::set<uint64_t> retired_ids;
   std::vector<uint64_t> subtree_ids;
   // A lookup can add a tracked directory until its parent is retired.
@@ -74,7 +77,8 @@ void KernelDirectories::RetireNode(uint64_t node_id, NodeTable::State state, Tim
     // getcwd() does not check the ancestors.
     if (retired_ids.contains(id) && node->may_be_current_directory) UnlinkDentry(*node, deadline);
     if (id != node_id || state != NodeTable::State::kRevoked) continue;
-    LookUpPath(KernelProbe::GetNodePath(id), *node, GetDentryPath(id), deadline).IgnoreError();
+    LookUpPath(KernelProbe::GetNodePath(id), *node, GetDentryPath(id), revocation_deadline)
+        .IgnoreError();
   }
 }
 
@@ -83,7 +87,9 @@ void KernelDirectories::RevokeOtherNodes(uint64_t node_id) {
   if (!node) return;
   for (const NodeTable::Node& other : nodes_.ListDirectoryNodes(node->file_id)) {
     if (other.node_id == node_id) continue;
-    RetireNode(other.node_id, NodeTable::State::kRevoked, TimePoint::clock::now());
+    const TimePoint now = TimePoint::clock::now();
+    RetireNode(other.node_id, NodeTable::State::kRevoked, now,
+               probe_.IsDirectoryCached() ? now + kOwnRevocationTimeout : now);
   }
 }
 
@@ -157,7 +163,7 @@ absl::Status KernelDirectories::LookUpPath(const std::string& path, const NodeTa
   });
   bool is_unlinking = false;
   while (result.wait_for(kLookupPollInterval) == std::future_status::timeout) {
-    if (TimePoint::clock::now() >= deadline || !nodes_.FindNode(node.node_id)) {
+    if (TimePoint::clock::now() >= deadline || is_cancelled_ || !nodes_.FindNode(node.node_id)) {
       return absl::DeadlineExceededError("the lookup is still pending: " + path);
     }
     // The holder of the lock can wait for another mount that waits for this one. Unlinking needs no

@@ -36,8 +36,9 @@ class KernelDirectories {
   bool MoveNode(const NodeTable::Node& node, std::span<const FileInfo> path, TimePoint deadline);
 
   // Gives `state` to the node, revokes those below it, and makes getcwd() fail in all of them. With
-  // kRevoked, ".." of the node fails too.
-  void RetireNode(uint64_t node_id, NodeTable::State state, TimePoint deadline);
+  // kRevoked, ".." of the node fails too, for which the call waits until `revocation_deadline`.
+  void RetireNode(uint64_t node_id, NodeTable::State state, TimePoint deadline,
+                  TimePoint revocation_deadline);
 
   // A lookup during another client's rename gives a directory a second node. This mount's own
   // rename or removal changes only `node_id`, and holds the locks that a move of the others needs.
@@ -48,6 +49,9 @@ class KernelDirectories {
   // more. Call RelinkMovedDirectory() for every lookup but those of probes, to undo that.
   void RecordMove(uint64_t node_id, const NodeTable::Link& former_link);
   void RelinkMovedDirectory(const NodeTable::Link& link);
+
+  // Ends the current and future waits for lookups.
+  void Cancel() { is_cancelled_ = true; }
 
  private:
   struct Move {
@@ -70,6 +74,7 @@ class KernelDirectories {
   KernelSizes& sizes_;
   KernelProbe& probe_;
   std::atomic<int> own_change_count_ = 0;
+  std::atomic<bool> is_cancelled_ = false;
   Mutex mutex_;
   std::multimap<NodeTable::Link, Move> moves_ ABSL_GUARDED_BY(mutex_);
   // For each node that is being relinked, whether that must be repeated.

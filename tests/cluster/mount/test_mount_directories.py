@@ -17,8 +17,8 @@ import pytest
 
 import io_uring
 from local_cluster import CommandLine, wait_until
-from mounts import (get_errno, open_descriptor, pause_process, run_abortable_mount, run_mount,
-                    run_mount_process)
+from mounts import (create_injected_client, get_errno, open_descriptor, pause_process,
+                    run_abortable_mount, run_mount, run_mount_process)
 
 # Enters the directory in its first input line, and removes "../file" after the second.
 REMOVAL_PROGRAM = """
@@ -212,6 +212,22 @@ def test_mounts_that_move_each_others_directories_stay_current(mount, other_moun
                                           (first, second)))
             assert actual <= {(mount / "new").stat().st_ino, None}
     assert all((mount / "new" / name).is_dir() for name in "abcdef")
+
+
+@pytest.mark.parametrize("destination", ["tree/new", "outside"])
+@pytest.mark.parametrize("delay_ms", [600, 2500])
+def test_late_probe_shows_no_old_parent(shared_cluster, directory, mount, tmp_path, delay_ms,
+                                        destination):
+    """Each probe begins with close_range(). With the longer delay, the delegation expires."""
+    for path in ("tree/work", "tree/new", "outside"):
+        (mount / path).mkdir(parents=True)
+    client = create_injected_client(shared_cluster, tmp_path / "trace",
+                                    f"close_range:delay_enter={delay_ms}ms")
+    with (run_mount(client, tmp_path / "slow", "--path", f"{directory}/tree") as slow_mount,
+          open_descriptor(slow_mount / "work", os.O_PATH) as descriptor):
+        (mount / "tree/work").rename(mount / destination / "work")
+        actual = get_parent_inode_number(descriptor)
+    assert actual in (None, (mount / destination).stat().st_ino)
 
 
 def test_get_preserves_the_default_mode_of_mkdir(shared_cluster, directory, mount, tmp_path):
