@@ -82,6 +82,7 @@ const std::initializer_list<const char*> kLevel4FieldNames = {
 
 const std::initializer_list<const char*> kLevel5FieldNames = {
     // One name for each line, in alphabetical order.
+    "rackfs.proto.Command.revoke_keys",
     "rackfs.proto.CommitStripe.further_stripes",
     "rackfs.proto.CommitStripe.release",
     "rackfs.proto.MaintainNamespace.file_trash_lifetime_ms",
