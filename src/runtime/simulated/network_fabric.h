@@ -41,6 +41,11 @@ struct NetworkInterface {
   bool is_powered = true;
   // Drops all traffic to and from other hosts.
   bool is_isolated = false;
+  // Drops the connections of other hosts to this one, as a firewall does. Its datagrams and its own
+  // connections pass.
+  bool has_blocked_ports = false;
+  // Drops the longer stream segments to and from other hosts, as after an MTU mismatch.
+  size_t max_packet_bytes = SIZE_MAX;
   std::map<std::string, SimulatedListener*> listeners_by_port;
   std::map<std::string, SimulatedDatagramSocket*> sockets_by_port;
   std::vector<std::weak_ptr<StreamEndpoint>> stream_endpoints;

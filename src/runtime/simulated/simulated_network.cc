@@ -192,7 +192,8 @@ Task<absl::StatusOr<SimulatedListener*>> SimulatedNetwork::ReachListener(Address
       co_return absl::DeadlineExceededError(
           absl::StrFormat("connect timed out: address=%s", address));
     }
-    if (!fabric_.IsReachable(interface_, *target) || !fabric_.IsReachable(*target, interface_)) {
+    if (!fabric_.IsReachable(interface_, *target) || !fabric_.IsReachable(*target, interface_) ||
+        (target->has_blocked_ports && target != &interface_)) {
       continue;
     }
     SimulatedListener* listener =

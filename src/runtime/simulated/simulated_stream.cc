@@ -76,6 +76,7 @@ StreamEndpoint::StreamEndpoint(Runtime& runtime, NetworkFabric& fabric, NetworkI
 
 void StreamEndpoint::ConnectEndpoints(const std::shared_ptr<StreamEndpoint>& first,
                                       const std::shared_ptr<StreamEndpoint>& second) {
+  second->is_accepted_ = true;
   for (const auto& [endpoint, peer] : {std::pair(first, second), std::pair(second, first)}) {
     endpoint->peer_ = peer;
     endpoint->peer_interface_ = &peer->interface_;
@@ -205,6 +206,13 @@ void StreamEndpoint::ScheduleDelivery(TimePoint time) {
   fabric_.GetEvents().ScheduleAt(time, [self = shared_from_this()] { self->DeliverSegment(); });
 }
 
+bool StreamEndpoint::IsFiltered(const Segment& segment) const {
+  return &interface_ != peer_interface_ &&
+         ((is_accepted_ ? interface_ : *peer_interface_).has_blocked_ports ||
+          segment.byte_count >
+              std::min(interface_.max_packet_bytes, peer_interface_->max_packet_bytes));
+}
+
 void StreamEndpoint::DeliverSegment() {
   if (is_aborted_) return;
   EventQueue& events = fabric_.GetEvents();
@@ -212,7 +220,7 @@ void StreamEndpoint::DeliverSegment() {
   const std::shared_ptr<StreamEndpoint> peer = peer_.lock();
   const bool is_refused = !peer || peer->is_closed_;
   // The reset that answers a refused segment needs the reverse route.
-  if (!fabric_.IsReachable(interface_, *peer_interface_) ||
+  if (!fabric_.IsReachable(interface_, *peer_interface_) || IsFiltered(segment) ||
       (is_refused && !fabric_.IsReachable(*peer_interface_, interface_))) {
     if (events.GetTime() > segment.arrival_time + kRetransmissionTimeout) {
       Abort();

@@ -73,6 +73,7 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
   void AcceptPendingWrite();
   void TransmitSegment();
   void ScheduleDelivery(TimePoint time);
+  bool IsFiltered(const Segment& segment) const;
   void DeliverSegment();
   void ReceiveSegment(BufferQueue& source, size_t byte_count);
 
@@ -104,6 +105,8 @@ class StreamEndpoint : public std::enable_shared_from_this<StreamEndpoint> {
   ConditionVariable writable_;
   bool is_reading_ = false;
   bool is_writing_ = false;
+  // The endpoint of the listener.
+  bool is_accepted_ = false;
   bool is_closed_ = false;
   bool is_aborted_ = false;
   bool has_sent_end_ = false;
