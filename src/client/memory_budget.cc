@@ -57,12 +57,9 @@ Task<absl::StatusOr<Semaphore::Permit>> MemoryQueue::AcquireBytes(uint64_t byte_
   const auto position = wait_start_times_.insert(now);
   const Semaphore::Permit turn = co_await order_.Acquire();
   Semaphore::Permit permit =
-      co_await memory_.Acquire(byte_count, std::max(now, advance_time_) + timeout_);
+      co_await memory_.Acquire(byte_count, std::max(now, progress_time_) + timeout_);
   wait_start_times_.erase(position);
-  if (permit) {
-    advance_time_ = runtime_.GetTime();
-    co_return permit;
-  }
+  if (permit) co_return permit;
   co_return MakeTimeoutError(timeout_, MakeRefusal());
 }
 

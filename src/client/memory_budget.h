@@ -26,9 +26,13 @@ class MemoryQueue {
     return wait_start_times_.empty() ? memory_.TryAcquire(byte_count) : nullptr;
   }
 
-  // Fails with ErrorReason::kOverloaded if the queue does not advance for the timeout, or at once
-  // if it is too slow and the bytes do not continue an operation that has made progress.
+  // Fails with ErrorReason::kOverloaded after the timeout without a RecordProgress(), or at once if
+  // the queue is too slow and the bytes do not continue an operation that has made progress.
   Task<absl::StatusOr<Semaphore::Permit>> AcquireBytes(uint64_t byte_count, bool is_continuation);
+
+  // To be called when a holder has transferred bytes. A failed one frees its memory too, but must
+  // not restart the timeout of the queue.
+  void RecordProgress() { progress_time_ = runtime_.GetTime(); }
 
   // Makes every operation wait for the timeout.
   void DisableRefusals() { may_refuse_ = false; }
@@ -39,7 +43,7 @@ class MemoryQueue {
   Semaphore memory_;
   // Held by the first operation of the queue.
   Semaphore order_;
-  TimePoint advance_time_ = TimePoint::min();
+  TimePoint progress_time_ = TimePoint::min();
   bool may_refuse_ = true;
   std::multiset<TimePoint> wait_start_times_;
 };

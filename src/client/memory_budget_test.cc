@@ -1,6 +1,7 @@
 #include "client/memory_budget.h"
 
 #include "common/constants.h"
+#include "common/status.h"
 #include "common/testing.h"
 #include "runtime/simulated/simulated_world.h"
 
@@ -29,8 +30,10 @@ TEST(MemoryQueueTest, SlowQueueRefusesNewWorkButNotContinuations) {
 
 Task<absl::Status> HoldBytes(Runtime& runtime, MemoryQueue& queue, Duration duration) {
   const auto permit = co_await queue.AcquireBytes(1, /*is_continuation=*/true);
-  if (permit.ok()) co_await runtime.Sleep(duration);
-  co_return permit.status();
+  CO_RETURN_IF_ERROR(permit.status());
+  co_await runtime.Sleep(duration);
+  queue.RecordProgress();
+  co_return absl::OkStatus();
 }
 
 TEST(MemoryQueueTest, TimeoutCountsFromTheLastAdvanceOfTheQueue) {

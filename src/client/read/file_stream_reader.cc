@@ -159,7 +159,7 @@ class FileStreamReader : public StreamReader,
       if (may_use_wide_memory) memory = context_.memory.TryAcquireWideBytes(length);
       if (!memory && is_near) memory = context_.memory.read_ahead.TryAcquire(length);
       if (!memory) return false;
-      StartPiece(run, length, *disk_id, std::move(memory));
+      StartPiece(run, length, *disk_id, std::move(memory), /*is_demanded=*/false);
     }
     return true;
   }
@@ -178,16 +178,18 @@ class FileStreamReader : public StreamReader,
     CO_ASSIGN_OR_RETURN(
         Semaphore::Permit permit,
         co_await context_.memory.demand_reads.AcquireBytes(length, replicas_->HasMadeProgress()));
-    if (!HasNextPiece()) StartPiece(runs_.front(), length, /*disk_id=*/0, std::move(permit));
+    if (HasNextPiece()) co_return absl::OkStatus();
+    StartPiece(runs_.front(), length, /*disk_id=*/0, std::move(permit), /*is_demanded=*/true);
     co_return absl::OkStatus();
   }
 
-  void StartPiece(Run& run, uint64_t length, DiskId disk_id, std::shared_ptr<void> memory) {
+  void StartPiece(Run& run, uint64_t length, DiskId disk_id, std::shared_ptr<void> memory,
+                  bool is_demanded) {
     std::optional<ReadWindow::Fetch> fetch;
     if (!run.IsHole()) fetch = window_.StartFetch(disk_id, length);
-    auto result =
-        StartTask(context_.runtime, FetchPiece(context_, weak_from_this(), replicas_, memory,
-                                               ticket_, {run.fetch_offset, length}, fetch));
+    auto result = StartTask(context_.runtime,
+                            FetchPiece(context_, weak_from_this(), replicas_, memory, ticket_,
+                                       {run.fetch_offset, length}, fetch, is_demanded));
     run.pieces.push_back({length, std::move(memory), std::move(result)});
     run.fetch_offset += length;
     buffered_bytes_ += length;
@@ -199,11 +201,13 @@ class FileStreamReader : public StreamReader,
                                                std::shared_ptr<ExtentReader> replicas,
                                                [[maybe_unused]] std::shared_ptr<void> memory,
                                                RequestAdmitter::Ticket ticket, FileRange range,
-                                               std::optional<ReadWindow::Fetch> fetch) {
+                                               std::optional<ReadWindow::Fetch> fetch,
+                                               bool is_demanded) {
     if (!fetch) co_return co_await replicas->ReadRange(range.offset, range.length);
     co_await context.WaitForBandwidth(range.length);
     ExtentReader::Result result =
         co_await replicas->ReadRange(range.offset, range.length, fetch->route);
+    if (is_demanded && result.status.ok()) context.memory.demand_reads.RecordProgress();
     if (const std::shared_ptr<FileStreamReader> stream = weak_stream.lock()) {
       stream->window_.FinishFetch(*fetch, result.data.size(),
                                   context.cache_reader.IsPopular(stream->GetFileInfo().file_id));

@@ -289,6 +289,7 @@ Task<absl::StatusOr<WritePipeline::CommitResult>> WritePipeline::CommitPrefix(
     auto response = co_await context_.session.ApplyMutation(
         std::move(request), {.has_effect = true, .is_continuation = byte_count > 0});
     if (response.ok()) {
+      context_.memory.writes.RecordProgress();
       if (!rollback_count_) rollback_count_ = context_.masters.GetRollbackCount();
       if (!frames_.empty()) RemoveCommittedFrames(frame_count);
       co_return CommitResult{.response = *std::move(response), .byte_count = byte_count};
@@ -341,6 +342,7 @@ Task<absl::StatusOr<proto::MutationResponse>> WritePipeline::CommitFrameRange(pr
   *request.mutable_commit() = std::move(target);
   auto response = co_await context_.session.ApplyMutation(
       std::move(request), {.has_effect = true, .is_continuation = true});
+  if (response.ok()) context_.memory.writes.RecordProgress();
   const ErrorReason reason = GetReason(response.status());
   if (reason == ErrorReason::kOutcomeUnknown || reason == ErrorReason::kChunkSealed) {
     frame.lease->writer->Abandon(response.status());
