@@ -20,6 +20,9 @@ struct BandwidthEstimate {
   uint64_t available_rate = 0;
   // The recent traffic of the rack's servers as a fraction of the uplink. It can exceed one.
   double uplink_utilization = 0;
+
+  // True if the uplink may explain a late transfer. The utilization omits the clients in the rack.
+  bool IsUplinkBusy() const { return uplink_utilization >= 0.5; }
 };
 
 // Estimates the bandwidth that a chunkserver can use, from its own traffic and that of its rack,

@@ -10,6 +10,7 @@
 #include "chunkserver/service/client_handlers.h"
 #include "chunkserver/service/heartbeat_sender.h"
 #include "chunkserver/service/leader_handlers.h"
+#include "chunkserver/service/link_handlers.h"
 #include "chunkserver/service/write_handlers.h"
 #include "chunkserver/stamp_writer.h"
 #include "common/crc32c.h"
@@ -36,6 +37,11 @@ uint64_t ComputeTransferBandwidth(Device& device) {
                                ToSeconds(model.GetSeekTime() + model.GetTransferTime(bytes)));
 }
 
+uint64_t GetTrafficBytes(const ServerContext& server) {
+  return server.client_reads.GetBytes() + server.client_writes.GetBytes() +
+         server.repair_writes.GetBytes();
+}
+
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   heartbeat.set_boot_id(server.boot_id);
@@ -60,9 +66,13 @@ void PublishStatus(ServerContext& server) {
     checksums.add_crc32cs(ComputeCrc32c(path));
     if (checksums.paths_size() < kMaxReportedPathCount) checksums.add_paths(std::string(path));
   }
-  for (const DiskId disk_id : server.peer_monitor.GetUnreachableDiskIds()) {
-    heartbeat.add_unreachable_disk_ids(disk_id);
-  }
+  server.peer_monitor.FillReport(heartbeat);
+  const BandwidthEstimate& estimate = server.bandwidth_estimator.GetEstimate();
+  server.link_load_monitor.SampleTraffic(
+      server.runtime.GetTime(), GetTrafficBytes(server),
+      std::min(estimate.host_share, server.options.bandwidth.rack_bandwidth));
+  heartbeat.set_is_link_busy(server.link_load_monitor.IsBusy());
+  heartbeat.set_is_uplink_busy(estimate.IsUplinkBusy());
   heartbeat.set_has_findings(server.findings.HasFindings());
   server.fence.FillReport(heartbeat);
   const proto::LeaderStamp& stored_stamp = GetStoredFenceState(server).highest_stamp();
@@ -78,10 +88,7 @@ void PublishStatus(ServerContext& server) {
 void UpdateNetworkLimits(ServerContext& server, AdmissionService& admission_service,
                          CacheService& cache_service) {
   const MasterView view = server.exchange.GetMasterView();
-  server.bandwidth_estimator.UpdateEstimate(server.runtime.GetTime(),
-                                            server.client_reads.GetBytes() +
-                                                server.client_writes.GetBytes() +
-                                                server.repair_writes.GetBytes(),
+  server.bandwidth_estimator.UpdateEstimate(server.runtime.GetTime(), GetTrafficBytes(server),
                                             view);
   const BandwidthEstimate& estimate = server.bandwidth_estimator.GetEstimate();
   const RateLimit host_cap = GetBackgroundCap(server.options.settings, estimate.host_share);
@@ -142,6 +149,7 @@ Chunkserver::Chunkserver(Runtime& runtime, Runtime& heartbeat_runtime, ClusterKe
   RegisterWriteHandlers(components_->server, components_->admission_service,
                         components_->rpc_server);
   RegisterLeaderHandlers(components_->server, components_->rpc_server);
+  RegisterLinkHandlers(runtime, components_->server.rpc_client, components_->rpc_server);
 }
 
 Chunkserver::~Chunkserver() = default;

@@ -43,6 +43,7 @@ ServerContext::ServerContext(Runtime& main_runtime, ClusterKeys cluster_keys,
 
 StreamWrapper ServerContext::GetStreamWrapper() {
   return [this](std::shared_ptr<Stream> stream) {
+    link_load_monitor.AddStream(stream);
     return client_traffic_limiter.WrapStream(receive_window_sharer.WrapStream(std::move(stream)));
   };
 }

@@ -13,6 +13,7 @@
 #include "chunkserver/heartbeat_exchange.h"
 #include "chunkserver/repair/read_ahead_cache.h"
 #include "chunkserver/served_disk.h"
+#include "chunkserver/service/link_load_monitor.h"
 #include "chunkserver/service/peer_monitor.h"
 #include "chunkserver/service/receive_window_sharer.h"
 #include "chunkserver/service/write_credits.h"
@@ -60,6 +61,7 @@ struct ServerContext {
   RateLimiter ingress_cap;
   RateLimiter egress_cap;
   BandwidthEstimator bandwidth_estimator{options.bandwidth, runtime.GetTime()};
+  LinkLoadMonitor link_load_monitor{runtime.GetTime()};
   // As in ProbeLinkResponse.
   Duration uplink_cost{};
   ReadAheadCache read_ahead_cache{runtime, {.bytes_per_disk = limits.read_ahead_bytes}};

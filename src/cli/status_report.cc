@@ -341,6 +341,15 @@ Json ConvertMessageToJson(const Message& message) {
   return object;
 }
 
+std::string FormatDiskNames(const proto::ClusterStatus& status, bool selects_slow_disks) {
+  std::vector<std::string> names;
+  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
+    if (!fault.disk_path().empty() && (fault.state() == kSlowState) == selects_slow_disks)
+      names.push_back(fault.server() + ":" + fault.disk_path());
+  }
+  return FormatNames(std::move(names));
+}
+
 }  // namespace
 
 std::string FormatNames(std::vector<std::string> names) {
@@ -361,11 +370,7 @@ std::string FormatServerNames(const proto::ClusterStatus& status, std::string_vi
 }
 
 std::string FormatFaultyDiskNames(const proto::ClusterStatus& status) {
-  std::vector<std::string> names;
-  for (const proto::ClusterStatus::Fault& fault : status.faults()) {
-    if (!fault.disk_path().empty()) names.push_back(fault.server() + ":" + fault.disk_path());
-  }
-  return FormatNames(std::move(names));
+  return FormatDiskNames(status, /*selects_slow_disks=*/false);
 }
 
 std::string FormatSafety(const proto::ClusterStatus& status) {
@@ -419,6 +424,14 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
     warnings.push_back(absl::StrFormat("%s: %s.",
                                        FormatCount(count, absl::StrCat(state, " chunkserver")),
                                        FormatServerNames(status, state)));
+  }
+  if (const std::string names = FormatServerNames(status, kSlowState); !names.empty()) {
+    warnings.push_back("Chunkservers with a slow or blocked link: " + names +
+                       ". Check their network, firewall and MTU.");
+  }
+  if (const std::string names = FormatDiskNames(status, /*selects_slow_disks=*/true);
+      !names.empty()) {
+    warnings.push_back("Slow disks: " + names + ".");
   }
   if (status.faulty_disks() > 0) {
     warnings.push_back(absl::StrFormat("Failed or unhealthy: %s (%s).",

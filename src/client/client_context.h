@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/backlog_limiter.h"
+#include "client/link_reporter.h"
 #include "client/masters/client_session.h"
 #include "client/masters/master_client.h"
 #include "client/memory_budget.h"
@@ -95,6 +96,7 @@ struct ClientContext {
   // The frames of all chunks that await their reply.
   size_t pending_frame_count = 0;
   WriteHealth write_health{runtime};
+  LinkReporter link_reporter{runtime, masters, write_health};
   ReadHealth read_health{runtime, config.rack};
   CacheReader cache_reader{runtime, rpc, masters};
   // When a replica last answered a request of CheckFile().

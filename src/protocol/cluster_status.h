@@ -12,6 +12,8 @@ namespace rackfs {
 
 // The state of the Fault that names a leader whose latest snapshot has failed.
 inline constexpr const char* kSnapshotFailureState = "snapshot_failed";
+// The state of a Fault that names a chunkserver with a slow or blocked link, or a slow disk.
+inline constexpr const char* kSlowState = "slow";
 
 // Returns how many of its three racks the worst counted chunk lacks.
 uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks);

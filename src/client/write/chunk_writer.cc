@@ -29,7 +29,13 @@ constexpr double kMaxPrefetchSeconds = 0.25;
 
 // A frame without an acknowledgement for this long causes a link check.
 constexpr Duration kLateFrameTime = 2s;
+// The leader's check costs this client's link nothing, and so starts sooner.
+constexpr Duration kLinkReportDelay = 1s;
 constexpr Duration kLinkMonitorInterval = 500ms;
+
+Task<> CheckClientLinks(ClientContext& context, ReplicaLocations replicas) {
+  context.write_health.FinishLinkCheck(co_await FindSlowLink(context, std::move(replicas)));
+}
 
 }  // namespace
 
@@ -180,9 +186,7 @@ Task<> ChunkWriter::RunLinkMonitor([[maybe_unused]] std::shared_ptr<ChunkWriter>
     if (is_slow_write != was_slow_write) context_.session.AddSlowWrites(is_slow_write ? 1 : -1);
     if (accepts_slow_link_) continue;
     LeaveSlowConnection();
-    if (HasLateFrame() && !health.HasSlowLink(chunk_.replicas()) && health.TryStartLinkCheck()) {
-      health.FinishLinkCheck(co_await FindSlowLink(context_, chunk_.replicas()));
-    }
+    if (!health.HasSlowLink(chunk_.replicas())) StartLinkChecks();
     if (!HasLateFrame() || !health.HasSlowLink(chunk_.replicas())) continue;
     // The chunk returns to the pool, from which the frames then take it.
     const auto lease = co_await context_.chunk_pool.AcquireChunk(1, context_.GetDeadline());
@@ -205,6 +209,14 @@ TimePoint ChunkWriter::GetOldestSendTime() const {
 
 bool ChunkWriter::HasLateFrame() const {
   return GetOldestSendTime() <= context_.runtime.GetTime() - kLateFrameTime;
+}
+
+void ChunkWriter::StartLinkChecks() {
+  if (GetOldestSendTime() > context_.runtime.GetTime() - kLinkReportDelay) return;
+  for (const proto::ReplicaLocation& replica : chunk_.replicas())
+    context_.link_reporter.ReportSlowDisk(replica.disk_id());
+  if (HasLateFrame() && context_.write_health.TryStartLinkCheck())
+    context_.runtime.Spawn(CheckClientLinks(context_, chunk_.replicas()));
 }
 
 void ChunkWriter::LeaveSlowConnection() {

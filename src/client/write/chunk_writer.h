@@ -114,6 +114,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Returns kNoDeadline if all sent frames are acknowledged.
   TimePoint GetOldestSendTime() const;
   bool HasLateFrame() const;
+  // The leader checks the hops of the chain, and this client its own paths to the replicas.
+  void StartLinkChecks();
   void LeaveSlowConnection();
   void ReleaseSendWindow(uint64_t byte_count);
   void HandleAcknowledgement(uint64_t end_offset, bool is_durable);

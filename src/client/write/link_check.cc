@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/chunkserver_methods.h"
+#include "protocol/link_check_methods.h"
 
 namespace rackfs {
 namespace {
@@ -74,6 +75,8 @@ Task<std::optional<DiskId>> FindSlowLink(ClientContext& context, ReplicaLocation
     const std::vector<Echo> echoes = co_await MeasureEchoes(context, replicas, payload_bytes);
     if (echoes.empty() || echoes[0].duration < kLagFactor * echoes[1].duration) break;
     const Echo& slowest = echoes[0];
+    const auto min_rate = static_cast<double>(GetMinLinkRate(slowest.reply.bandwidth()));
+    if (static_cast<double>(payload_bytes) > min_rate * ToSeconds(slowest.duration)) break;
     const bool is_slow =
         slowest.duration >= std::max(kMinSlowEchoTime, kSlownessFactor * echoes[1].duration);
     if (previous && previous->disk_id != slowest.disk_id) break;

@@ -65,8 +65,14 @@ void WriteHealth::FinishLinkCheck(std::optional<DiskId> slow_disk_id) {
     next_link_check_time_ += kLinkCheckTimeDivisor * (now - link_check_time_);
     return;
   }
-  RecordDiskFailure(*slow_disk_id);
-  disks_[*slow_disk_id].slow_link_end = now + kDiskAvoidanceTime;
+  RecordSlowLink(*slow_disk_id);
+}
+
+void WriteHealth::RecordSlowLink(DiskId disk_id) {
+  // A repetition would end the chunks that were allocated without an alternative.
+  if (disks_[disk_id].slow_link_end > runtime_.GetTime()) return;
+  RecordDiskFailure(disk_id);
+  disks_[disk_id].slow_link_end = runtime_.GetTime() + kDiskAvoidanceTime;
 }
 
 bool WriteHealth::HasSlowLink(const ReplicaLocations& replicas) const {

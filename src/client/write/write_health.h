@@ -41,6 +41,7 @@ class WriteHealth {
   bool TryStartLinkCheck();
   // Avoids `slow_disk_id`.
   void FinishLinkCheck(std::optional<DiskId> slow_disk_id);
+  void RecordSlowLink(DiskId disk_id);
   // Returns true if one of `replicas` is avoided because of its link.
   bool HasSlowLink(const ReplicaLocations& replicas) const;
 

@@ -116,6 +116,10 @@ void LeaderTerm::AppendUnreachableDisks(DiskList& disks) {
     late_disks_expiry_ = context_.GetTime() + kLateDisksLifetime;
   }
   disks.insert(disks.end(), late_disks_.begin(), late_disks_.end());
+  const DiskCatalog& catalog = context_.GetCatalog();
+  if (std::exchange(slow_disks_version_, catalog.GetVersion()) != catalog.GetVersion())
+    slow_disks_ = FindSlowDisks(catalog);
+  disks.insert(disks.end(), slow_disks_.begin(), slow_disks_.end());
 }
 
 void LeaderTerm::FillStatus(const proto::GetClusterStatusRequest& request,

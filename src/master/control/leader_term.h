@@ -43,6 +43,7 @@ class LeaderTerm final : public ClusterObserver {
 
   LeaderContext& GetContext() { return context_; }
   const ServerMonitor& GetMonitor() const { return monitor_; }
+  LinkChecker& GetLinkChecker() { return monitor_.GetLinkChecker(); }
   DeletionChecker& GetDeletionChecker() { return deletion_checker_; }
   ReplicaChecker& GetReplicaChecker() { return checker_; }
   RedundancyTracker& GetTracker() { return tracker_; }
@@ -92,7 +93,7 @@ class LeaderTerm final : public ClusterObserver {
   Task<> PublishMetrics();
   void ExamineDisk(DiskIndex disk);
   void ExamineChunk(ChunkId chunk_id);
-  // Appends the disks that peers cannot reach or whose heartbeats are late.
+  // Appends the disks that peers cannot reach, that are slow, or whose heartbeats are late.
   void AppendUnreachableDisks(DiskList& disks);
 
   LeaderContext context_;
@@ -125,6 +126,8 @@ class LeaderTerm final : public ClusterObserver {
   // Disks that other chunkservers cannot reach get chunks only if there is no alternative.
   DiskList unreachable_disks_;
   DiskList late_disks_;
+  DiskList slow_disks_;
+  uint64_t slow_disks_version_ = 0;
   TimePoint late_disks_expiry_ = TimePoint::min();
   bool is_ready_ = false;
 };

@@ -123,8 +123,8 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
   for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
     const ServerRecord& server = servers.GetServer(index);
     if (server.is_removed) continue;
-    const auto add_fault = [&](const std::string& disk_path, const char* state) {
-      if (!disk_path.empty()) {
+    const auto add_fault = [&](const std::string& disk_path, std::string_view state) {
+      if (!disk_path.empty() && state != kSlowState) {
         status.set_faulty_disks(status.faulty_disks() + 1);
         racks[server.rack_index]->set_faulty_disks(racks[server.rack_index]->faulty_disks() + 1);
       }
@@ -132,17 +132,22 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
       proto::ClusterStatus::Fault& fault = *status.add_faults();
       fault.set_server(server.name);
       fault.set_disk_path(disk_path);
-      fault.set_state(state);
+      fault.set_state(std::string(state));
     };
     if (server.is_dead || !monitor.IsLive(index)) {
       add_fault("", GetServerStateName(server.is_dead, /*is_live=*/false));
       continue;
     }
+    const bool has_slow_link = monitor.GetLinkChecker().IsSlow(index);
+    if (has_slow_link) add_fault("", kSlowState);
     // A failed disk shares its path with the records of its predecessors.
     std::set<std::string_view> faulty_paths;
     for (const DiskIndex disk : server.disks) {
       const DiskView& view = GetDiskView(context, disk);
-      if (!IsDiskFaulty(servers, disk, view)) continue;
+      if (!IsDiskFaulty(servers, disk, view)) {
+        if (view.is_slow && !has_slow_link) add_fault(servers.GetDisk(disk).path, kSlowState);
+        continue;
+      }
       if (!faulty_paths.insert(servers.GetDisk(disk).path).second) continue;
       add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
     }
@@ -230,7 +235,7 @@ void PublishFaultMetrics(const proto::ClusterStatus& status) {
     }
     return label_sets;
   };
-  SetGaugeSeries("rackfs_cluster_fault", "1 for each suspect or dead server and each faulty disk",
+  SetGaugeSeries("rackfs_cluster_fault", "1 for each faulty or slow server and disk",
                  std::move(list_labels));
 }
 

@@ -4,9 +4,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "master/control/leader_term.h"
 #include "master/service/audit_log.h"
 #include "metadata/lineage.h"
 #include "protocol/cluster_status.h"
+#include "protocol/link_check_methods.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
@@ -56,6 +58,8 @@ AdministrationService::AdministrationService(Runtime& runtime, RpcServer& rpc_se
   runtime.Spawn(MigrateCluster(runtime));
   rpc_server.RegisterHandler(kGetClusterStatusMethod,
                              std::bind_front(&AdministrationService::HandleStatusRequest, this));
+  rpc_server.RegisterHandler(kCheckLinksMethod,
+                             std::bind_front(&AdministrationService::HandleLinkReport, this));
   rpc_server.RegisterHandler(kDrainMethod,
                              std::bind_front(&AdministrationService::HandleDrain, this));
   rpc_server.RegisterHandler(kAdministerMethod,
@@ -89,6 +93,14 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
   }
   team_load_.AddBusiestTeams(log_.GetState(), status);
   co_return Message<proto::ClusterStatus>{std::move(status)};
+}
+
+Task<absl::StatusOr<Message<proto::CheckLinksResponse>>> AdministrationService::HandleLinkReport(
+    RequestContext context, Message<proto::CheckLinksRequest> request) {
+  CO_RETURN_IF_ERROR(log_.AdmitLeaderRequest(context));
+  CO_RETURN_IF_ERROR(log_.GetState().Authenticate(context.principal));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, controller_.GetTerm());
+  co_return Message<proto::CheckLinksResponse>{term->GetLinkChecker().CheckLinks(request.header)};
 }
 
 Task<absl::StatusOr<Message<proto::DrainResponse>>> AdministrationService::HandleDrain(

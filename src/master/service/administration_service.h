@@ -7,6 +7,7 @@
 #include "master/service/feature_level_checker.h"
 #include "master/service/team_load_tracker.h"
 #include "proto/administration.pb.h"
+#include "proto/link_check.pb.h"
 #include "rpc/rpc_server.h"
 #include "runtime/synchronization.h"
 
@@ -25,6 +26,9 @@ class AdministrationService {
  private:
   Task<absl::StatusOr<Message<proto::ClusterStatus>>> HandleStatusRequest(
       RequestContext context, Message<proto::GetClusterStatusRequest> request);
+  // Any client may call it, because it only causes measurements, whose rate is bounded.
+  Task<absl::StatusOr<Message<proto::CheckLinksResponse>>> HandleLinkReport(
+      RequestContext context, Message<proto::CheckLinksRequest> request);
   Task<absl::StatusOr<Message<proto::DrainResponse>>> HandleDrain(
       RequestContext context, Message<proto::DrainRequest> request);
   Task<absl::StatusOr<Message<proto::AdministrationResponse>>> HandleAdministration(

@@ -6,6 +6,7 @@
 
 #include "common/error_proto.h"
 #include "common/status.h"
+#include "protocol/link_check_methods.h"
 #include "protocol/master_methods.h"
 
 namespace rackfs {
@@ -15,8 +16,8 @@ namespace {
 constexpr uint32_t kRelayLane = 1;
 
 constexpr std::array kLeaderMethodIds = {
-    kMutateMethod.id, kMutateBatchMethod.id, kKeepAliveMethod.id,       kDelegateMethod.id,
-    kDrainMethod.id,  kAdministerMethod.id,  kGetClusterStatusMethod.id};
+    kMutateMethod.id, kMutateBatchMethod.id, kKeepAliveMethod.id,        kDelegateMethod.id,
+    kDrainMethod.id,  kAdministerMethod.id,  kGetClusterStatusMethod.id, kCheckLinksMethod.id};
 
 // Returns the context of `caller`, given that of the follower which has relayed its request.
 RequestContext CreateCallerContext(RequestContext context,

@@ -191,6 +191,7 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
     }
   }
   if (server.is_reachable && server.heartbeat->has_findings()) callbacks_.on_findings(server_index);
+  if (server.is_live) link_checker_.RecordReports(server_index, *server.heartbeat);
   for (int reported_count = 0; const DiskIndex disk_index : record.disks) {
     const proto::DiskHealth* health =
         server.heartbeat == nullptr
@@ -313,7 +314,7 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server,
   if (health != nullptr) {
     view.is_full = !health->accepts_writes() && !health->is_unhealthy();
     view.is_unhealthy = health->is_unhealthy();
-    view.is_slow = health->is_slow();
+    view.is_slow = health->is_slow() || link_checker_.IsSlow(disk.server_index);
     view.capacity_bytes = health->capacity_bytes();
     view.available_bytes = health->available_bytes();
     view.open_chunk_count = open_chunk_count;

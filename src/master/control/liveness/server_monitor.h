@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "master/control/liveness/link_checker.h"
 #include "master/control/liveness/server_registrar.h"
 #include "proto/administration.pb.h"
 
@@ -54,6 +55,8 @@ class ServerMonitor {
     return server_index < servers_.size() && servers_[server_index].is_live;
   }
   bool IsInMaintenance(const ServerRecord& server) const;
+  LinkChecker& GetLinkChecker() { return link_checker_; }
+  const LinkChecker& GetLinkChecker() const { return link_checker_; }
   const proto::ClusterStatus::Traffic& GetTraffic() const { return traffic_; }
 
  private:
@@ -127,6 +130,7 @@ class ServerMonitor {
   RollbackDetector& rollback_detector_;
   const Callbacks callbacks_;
   ServerRegistrar registrar_;
+  LinkChecker link_checker_{context_, std::bind_front(&ServerMonitor::RecordServerChange, this)};
   std::vector<std::string> down_zones_;
   WorkQueue<ServerIndex> death_queue_;
   WorkQueue<DiskIndex> seal_queue_;

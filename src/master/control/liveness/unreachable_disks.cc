@@ -1,6 +1,7 @@
 #include "master/control/liveness/unreachable_disks.h"
 
 #include <algorithm>
+#include <iterator>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -17,6 +18,13 @@ constexpr Duration kLateHeartbeatAge = 400ms;
 
 // Each placement searches the late disks, so their number is limited to this or to two mean racks.
 constexpr size_t kMinLateDiskLimit = 512;
+
+size_t GetMaxAvoidedCount(const DiskCatalog& catalog) {
+  const size_t writable_count = catalog.GetWritableDisks().size();
+  const size_t disks_per_rack =
+      writable_count / std::max<size_t>(catalog.GetWritableRacks().size(), 1);
+  return std::min(std::max(kMinLateDiskLimit, 2 * disks_per_rack), writable_count / 3);
+}
 
 }  // namespace
 
@@ -59,11 +67,7 @@ DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_co
 DiskList FindDisksWithLateHeartbeats(const LeaderContext& context) {
   const ServerTable& servers = context.GetServers();
   const DiskCatalog& catalog = context.GetCatalog();
-  const size_t writable_count = catalog.GetWritableDisks().size();
-  const size_t disks_per_rack =
-      writable_count / std::max<size_t>(catalog.GetWritableRacks().size(), 1);
-  const size_t max_count =
-      std::min(std::max(kMinLateDiskLimit, 2 * disks_per_rack), writable_count / 3);
+  const size_t max_count = GetMaxAvoidedCount(catalog);
   DiskList disks;
   for (ServerIndex server = 0; server < servers.GetServerCount(); ++server) {
     if (context.liveness.GetLocalSilence(server) < kLateHeartbeatAge) continue;
@@ -73,6 +77,14 @@ DiskList FindDisksWithLateHeartbeats(const LeaderContext& context) {
     }
     if (disks.size() > max_count) return {};
   }
+  return disks;
+}
+
+DiskList FindSlowDisks(const DiskCatalog& catalog) {
+  DiskList disks;
+  std::ranges::copy_if(catalog.GetWritableDisks(), std::back_inserter(disks),
+                       [&](DiskIndex disk) { return catalog.GetDisk(disk).is_slow; });
+  if (disks.size() > GetMaxAvoidedCount(catalog)) return {};
   return disks;
 }
 

@@ -13,4 +13,8 @@ DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_co
 // leader's own link is at fault.
 DiskList FindDisksWithLateHeartbeats(const LeaderContext& context);
 
+// Returns the writable disks with DiskView::is_slow, or none if they exceed the same limit, which
+// suggests a common cause.
+DiskList FindSlowDisks(const DiskCatalog& catalog);
+
 }  // namespace rackfs

@@ -53,7 +53,7 @@ struct DiskView {
   // As of the latest heartbeat.
   bool is_full = false;
   bool is_unhealthy = false;
-  // Repair uses such a disk only if it has no other.
+  // The disk or the link of its server. Such a disk is used only if there is no other.
   bool is_slow = false;
   // Zero if unknown.
   uint64_t capacity_bytes = 0;
