@@ -1,10 +1,10 @@
 #include "client/write/link_check.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "protocol/chunkserver_methods.h"
-#include "protocol/link_check_methods.h"
 
 namespace rackfs {
 namespace {
@@ -70,13 +70,15 @@ bool IsLinkBusy(const Echo& earlier, const Echo& later) {
 
 Task<std::optional<DiskId>> FindSlowLink(ClientContext& context, ReplicaLocations replicas) {
   std::optional<Echo> previous;
+  double previous_ratio = 0;
   bool was_slow = false;
   for (uint64_t payload_bytes = kMinPayloadBytes; payload_bytes <= kMaxPayloadBytes;) {
     const std::vector<Echo> echoes = co_await MeasureEchoes(context, replicas, payload_bytes);
     if (echoes.empty() || echoes[0].duration < kLagFactor * echoes[1].duration) break;
     const Echo& slowest = echoes[0];
-    const auto min_rate = static_cast<double>(GetMinLinkRate(slowest.reply.bandwidth()));
-    if (static_cast<double>(payload_bytes) > min_rate * ToSeconds(slowest.duration)) break;
+    // A larger payload raises the ratio only while the round trip hides the rates.
+    const double ratio = ToSeconds(slowest.duration) / ToSeconds(echoes[1].duration + 1ns);
+    if (ratio < std::min<double>(std::exchange(previous_ratio, ratio), kSlownessFactor)) break;
     const bool is_slow =
         slowest.duration >= std::max(kMinSlowEchoTime, kSlownessFactor * echoes[1].duration);
     if (previous && previous->disk_id != slowest.disk_id) break;
