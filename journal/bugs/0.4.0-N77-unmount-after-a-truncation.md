@@ -10,4 +10,5 @@
 
 **Cost.** Only a `close` that overlaps such a probe waits.
 
-**Remains.** The first `stat` of a subdirectory also starts a probe, and no `close` follows. Its reply cannot wait, because the caller holds the lock that the probe needs (`unmount_succeeds_directly_after_a_stat`).
+**After a `stat`.** The first lookup of a subdirectory started a probe too, and another one every 10 s. The reply to that lookup cannot wait, because its caller holds the lock that the probe needs. The probe is now omitted while its directory is cached,
+which it always is with a clone. Otherwise the `GETATTR` or `OPENDIR` that follows the lookup waits for it (`test_unmount_succeeds_directly_after_a_lookup`).

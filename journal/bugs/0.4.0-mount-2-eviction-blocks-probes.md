@@ -11,4 +11,7 @@ A descriptor in the mount itself was rejected: the release of the last file is a
 
 **Tests.** `test_append_waits_in_an_outage_after_an_eviction` and `test_fsync_does_not_wait_for_a_rename[evicted]`. The repeated lookup has no test in the repository. With it alone, the original script, which locks the root directly after the eviction, failed in 1 of 3 outages instead of all.
 
-**Remains.** Without `CAP_SYS_ADMIN`, an eviction while the root is already locked has the old effects (`unprivileged_mount_appends_after_an_eviction`).
+**Without `CAP_SYS_ADMIN`,** a child that shares the descriptor table now makes the clone in a user namespace of its own. That also keeps a covered or lazily unmounted mount of an ordinary user current (N68).
+The tests with `unprivileged` in their names show it. They run as root and make the first `open_tree` fail, because only root can open the test machine's `/dev/fuse`.
+
+**Remains.** Where user namespaces are forbidden too, an eviction while the root is already locked can stall an `fsync` (`fsync_without_a_clone_does_not_wait_for_a_rename`).

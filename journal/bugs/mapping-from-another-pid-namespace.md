@@ -6,12 +6,12 @@
 
 **Cause.** The mount [refuses a read into the page cache](../mount-page-cache.md) unless `/proc` shows that it serves a mapping. The requests of such callers have the thread id 0.
 
-**Open; two fixes were built and rejected.** The second uses a difference in Linux: after the failure of the read-ahead and of the read of one page, `sendfile` returns the error, but
+**Two fixes were first rejected.** The second uses a difference in Linux: after the failure of the read-ahead and of the read of one page, `sendfile` returns the error, but
 `filemap_fault` reads once more. It counted the refusals of each handle, and a `read` reset the count. The results are from Linux 7.3.0:
 
 | Policy for the thread id 0 | Mapping, program | First `sendfile` | Second `sendfile` | `sendfile` at the end during a lapse |
 |---|---|---|---|---|
-| Refuse (current) | `SIGBUS`, `SIGSEGV` | `EINVAL` | `EINVAL` | `EINVAL` |
+| Refuse | `SIGBUS`, `SIGSEGV` | `EINVAL` | `EINVAL` | `EINVAL` |
 | Accept every page read | Work | Content | Content | Eight zeros after the end |
 | Accept from the third page read on | Work | `EINVAL` | Content | Eight zeros after the end |
 
@@ -26,4 +26,15 @@ thread id, offset, size and flags.
 | Detect `mmap` by its removal of a page from `FUSE_NOTIFY_STORE` | Eviction and recalls remove it too, and the notification waits for a page lock while it holds `/dev/fuse` |
 | Accept every page read if `splice` honors direct I/O | Appears sound, but the test machine's kernel does not honor it, so it could not be tested |
 
-**Test.** `test_mapping_from_another_pid_namespace_is_readable` is an expected failure.
+## Fix
+
+The zeros in a lapse [have since been closed](../mount-page-cache.md#mappings-by-default-again) for every cached page, which removed the objection to the second policy. If the mount cannot open the caller's `maps`,
+it now serves a page that it has refused twice for that descriptor. A `read` of the range forgets the refusals, so a program that falls back from `sendfile` never caches a page.
+
+**Wrong guess.** One count for each descriptor admitted a `sendfile` of 1 MiB, which sends more than two requests. The count is now for each page.
+
+**Tests.** `test_mount_pid_namespace.py`.
+
+**Cost.** A program that repeats `sendfile` after `EINVAL` without reading gets the content, and the file then has the rare wrong answers of a mapped one.
+
+**Remains.** With `MADV_RANDOM` there is no read-ahead, so the first fault sends only the two requests of a `sendfile` (`random_mapping_from_another_pid_namespace_is_readable`).

@@ -77,7 +77,7 @@ absl::Status FileSystem::GetAttributes(fuse_req_t request, fuse_ino_t inode, fus
         SynchronizeSize(info.file_id, send_reply, /*skipped_inode=*/0,
                         TimePoint::clock::now() + kKernelUpdateTimeout);
       } else {
-        send_reply(absl::OkStatus());
+        ReplyAfterProbes(/*inode=*/std::nullopt, [send_reply] { send_reply(absl::OkStatus()); });
       }
       return;
     }
@@ -219,20 +219,35 @@ double FileSystem::GetCacheSeconds(const FileInfo& file, const struct stat& attr
              : cache_seconds_;
 }
 
-void FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait) {
+bool FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait) {
   const TimePoint deadline = TimePoint::clock::now() + timeout_;
   std::optional query = client_.GetFileInfo(FileReference::FromId(file_id));
   do {
     if (query && query->WaitFor(Duration::zero()) &&
         !std::exchange(query, std::nullopt)->Get().ok()) {
-      return;
+      return false;
     }
     if (must_wait()) continue;
     const uint64_t extension_sequence = sizes_.GetExtensionSequence(file_id);
-    sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline).IgnoreError();
+    const absl::Status status = sizes_.Synchronize(file_id, /*skipped_node_id=*/0, deadline);
     // The delegation can have expired again, and even have returned.
-    if (!must_wait() && sizes_.GetExtensionSequence(file_id) == extension_sequence) return;
+    if (!must_wait() && sizes_.GetExtensionSequence(file_id) == extension_sequence) {
+      return status.ok();
+    }
   } while (TimePoint::clock::now() < deadline && tasks_.Sleep(kDelegationPollInterval));
+  return false;
+}
+
+// The kernel takes the offset of an append only once, so only the program can repeat the call.
+void FileSystem::RequestWriteRetry(fuse_req_t request, fuse_ino_t inode, absl::Status error) {
+  tasks_.StartLongTask([this, request, error = std::move(error), file_id = nodes_.GetFileId(inode),
+                        locked_request = sizes_.BeginLockedRequest(inode)] {
+    if (WaitForDelegation(file_id, [&] { return sizes_.NeedsExtension(file_id); })) {
+      fuse_reply_err(request, EINTR);
+    } else {
+      ReplyWithError(request, error);
+    }
+  });
 }
 
 void FileSystem::BlockAppends(fuse_ino_t inode, std::function<void()> send_reply) {

@@ -78,7 +78,7 @@ std::shared_ptr<const DirectoryTracker::ChangeBatch> DirectoryTracker::WatchChan
 }
 
 void DirectoryTracker::CacheProbeDirectory() {
-  if (has_probe_directory_.exchange(true)) return;
+  if (probe_.IsDirectoryCached() || has_probe_directory_.exchange(true)) return;
   caching_start_time_ = TimePoint::clock::now();
   probe_.StartProbe(
       std::string("/") + kProbeDirectoryName, ProbeCall::kLookUp,

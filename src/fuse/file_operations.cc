@@ -219,13 +219,14 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
   }
   // Some kernels use the page cache for sendfile() and splice() despite direct I/O, and never
   // revalidate it. EINVAL selects the caller's read().
-  if (file->lock_owner == 0 && !VerifyMapping(descriptor, inode, fuse_req_ctx(request)->pid)) {
+  if (page_read && !VerifyMapping(descriptor, *page_read->request)) {
     return absl::InvalidArgumentError("only memory mappings may use the page cache");
   }
   if (file->lock_owner == 0) {
     descriptor.file->has_new_pages = true;
     descriptor.file->page_reads.RecordRead(offset, size);
   } else {
+    descriptor.page_read_refusals.RecordDirectRead(offset);
     RETURN_IF_ERROR(
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
@@ -354,18 +355,24 @@ void FileSystem::CacheProbeNames(const SharedFile& file) {
   }
 }
 
-bool FileSystem::VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id) {
+bool FileSystem::VerifyMapping(Descriptor& descriptor, const PendingPageReads::Read& read) {
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
   const bool was_mapped = descriptor.is_mapped;
-  if (!was_mapped && !IsReadingMapping(thread_id, descriptor.identity)) return false;
+  if (!was_mapped) {
+    const std::optional<bool> is_mapping = IsReadingMapping(read.thread_id, descriptor.identity);
+    if (!(is_mapping ? *is_mapping
+                     : descriptor.page_read_refusals.AdmitPageRead(read.offset, read.length))) {
+      return false;
+    }
+  }
   SharedFile& file = *descriptor.file;
   descriptor.is_mapped = file.has_cached_pages = true;
   const bool may_have_buffered_writes = file.write_through.RecordPageRead();
   if (was_mapped && !may_have_buffered_writes) return true;
   CacheProbeNames(file);
   // The locked page blocks a probe as the lock of the inode does.
-  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
+  const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(read.node_id);
   file.write_through.EnableMode([&] { file.writes.Drain(); });
   return true;
 }
@@ -385,7 +392,7 @@ void FileSystem::StartDisablingWriteThrough(std::weak_ptr<SharedFile> file) {
 // kernel passes the size that it last saw, which another client may change.
 absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
     const Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset,
-    SizeMatch match) const {
+    SizeMatch match) {
   if (match == SizeMatch::kExtended) {
     // Any other append would leave the extended size as its position.
     if (const auto call = GetWriteCall(thread_id, descriptor.identity);
@@ -409,10 +416,17 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
         absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
   }
   bool may_be_append = may_be_size;
-  // In this case `expects_no_data` would refuse ordinary writes too.
-  if (match == SizeMatch::kOutdated) {
+  // Another client, or a write under another name, has added data at this offset.
+  const bool has_data = may_be_size && offset < sizes_.GetExactSize(descriptor.file->file_id);
+  // In these cases `expects_no_data` would refuse ordinary writes too.
+  if (has_data || match == SizeMatch::kOutdated) {
     const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
     may_be_append = !call || (call->flags & RWF_APPEND) != 0;
+  }
+  if (has_data && may_be_append) {
+    return WithReason(absl::AbortedError(absl::StrFormat(
+                          "a write may have taken its offset from an old size: offset=%d", offset)),
+                      ErrorReason::kFileChanged);
   }
   return WritePlacement{offset, {.expects_no_data = may_be_append}};
 }
@@ -435,11 +449,16 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
                          ? descriptor.file->page_reads.WatchRange(offset, size)
                          : nullptr;
   {
-    const BlockingLock lock(descriptor.write_order_mutex);
+    const BlockingLock lock(descriptor.file->write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
     const SizeMatch match = sizes_.MatchSize(inode, offset, size);
-    ASSIGN_OR_RETURN(const WritePlacement placement,
-                     GetWritePlacement(descriptor, thread_id, file->flags, offset, match));
+    const absl::StatusOr<WritePlacement> result =
+        GetWritePlacement(descriptor, thread_id, file->flags, offset, match);
+    if (absl::IsAborted(result.status())) {
+      RequestWriteRetry(request, inode, result.status());
+      return absl::OkStatus();
+    }
+    ASSIGN_OR_RETURN(const WritePlacement placement, result);
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
     if (!placement.offset) append_match = match;
@@ -492,7 +511,7 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_fi
     Descriptor& descriptor = descriptors_.GetHandle(*file);
     absl::Status status;
     if (descriptor.is_writable) {
-      const BlockingLock lock(descriptor.write_order_mutex);
+      const BlockingLock lock(descriptor.file->write_order_mutex);
       descriptor.may_be_closed = true;
       status = FlushWrites(descriptor);
     }
@@ -508,18 +527,8 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_fi
     }
     status.Update(release_status);
     RETURN_IF_ERROR(status);
-    // A probe that the open() or a truncation has started would make an unmount fail with EBUSY.
-    const auto has_probe = [this, inode,
-                            deadline = TimePoint::clock::now() + kKernelUpdateTimeout] {
-      return tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout) ||
-             (TimePoint::clock::now() < deadline && sizes_.HasRunningProbe(inode));
-    };
-    if (descriptor.is_writable && has_probe()) {
-      tasks_.StartTask([this, request, has_probe] {
-        while (has_probe() && tasks_.Sleep(kProbePollInterval)) {
-        }
-        fuse_reply_err(request, 0);
-      });
+    if (descriptor.is_writable) {
+      ReplyAfterProbes(inode, [request] { fuse_reply_err(request, 0); });
       return absl::OkStatus();
     }
   }
@@ -527,12 +536,29 @@ absl::Status FileSystem::FlushFile(fuse_req_t request, fuse_ino_t inode, fuse_fi
   return absl::OkStatus();
 }
 
+void FileSystem::ReplyAfterProbes(std::optional<fuse_ino_t> inode,
+                                  std::function<void()> send_reply) {
+  const auto has_probe = [this, inode, deadline = TimePoint::clock::now() + kKernelUpdateTimeout] {
+    return tracker_->IsCachingProbeDirectory(kKernelUpdateTimeout) ||
+           (inode && TimePoint::clock::now() < deadline && sizes_.HasRunningProbe(*inode));
+  };
+  if (!has_probe()) {
+    send_reply();
+    return;
+  }
+  tasks_.StartTask([this, has_probe, send_reply = std::move(send_reply)] {
+    while (has_probe() && tasks_.Sleep(kProbePollInterval)) {
+    }
+    send_reply();
+  });
+}
+
 absl::Status FileSystem::SyncFile(fuse_req_t request, fuse_ino_t inode, int /*is_data_only*/,
                                   fuse_file_info* file) {
   const KernelSizes::LockedRequest locked_request = sizes_.BeginLockedRequest(inode);
   Descriptor& descriptor = descriptors_.GetHandle(*file);
   {
-    const BlockingLock lock(descriptor.write_order_mutex);
+    const BlockingLock lock(descriptor.file->write_order_mutex);
     RETURN_IF_ERROR(FlushWrites(descriptor));
   }
   ReplyToLockedRequest(inode, /*blocks_appends=*/true,
@@ -657,6 +683,12 @@ absl::Status FileSystem::FlushWrites(Descriptor& descriptor) const {
   if (!status.ok()) descriptor.reported_failure_count = writes.GetFailureCount();
   RETURN_IF_ERROR(status);
   return CheckHistory(descriptor);
+}
+
+bool FileSystem::HasWriter(uint64_t node_id) {
+  const std::optional<NodeTable::Node> node = nodes_.FindNode(node_id);
+  const std::shared_ptr<SharedFile> file = node ? open_files_->FindFile(node->file_id) : nullptr;
+  return file && file->has_writer;
 }
 
 void FileSystem::DrainWrites(fuse_ino_t inode) {

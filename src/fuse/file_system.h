@@ -16,6 +16,7 @@
 #include "fuse/handle_table.h"
 #include "fuse/kernel/kernel_pages.h"
 #include "fuse/kernel/outage_check.h"
+#include "fuse/kernel/page_read_refusals.h"
 #include "fuse/kernel/pending_page_reads.h"
 #include "fuse/kernel/position_guard.h"
 #include "fuse/kernel/recent_lookups.h"
@@ -61,6 +62,7 @@ class FileSystem {
 
   RequestAdmission GetAdmission() {
     return {.has_capacity = [this] { return replies_.HasCapacity(); },
+            .has_writer = [this](uint64_t node_id) { return HasWriter(node_id); },
             .is_exempt = [this](pid_t thread_id) { return probe_.IsProbeThread(thread_id); },
             .timeout = timeout_,
             .get_failure_time = GetLastFailureTime,
@@ -160,15 +162,14 @@ class FileSystem {
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
+    PageReadRefusals page_read_refusals{};
     // Set once the descriptor has had O_APPEND, which fcntl() can add.
     std::atomic<bool> is_appender = false;
     // Set before the first lock request through the descriptor.
     std::atomic<bool> may_have_locks = false;
     FifoMutex inspection_mutex{};
-    // Keeps writes, and the flush of close(), in order while their callers are inspected.
-    FifoMutex write_order_mutex{};
     // Set by close(), and cleared once a writer is known to have a descriptor of the file.
-    bool may_be_closed ABSL_GUARDED_BY(write_order_mutex) = false;
+    bool may_be_closed ABSL_GUARDED_BY(file->write_order_mutex) = false;
   };
 
   // Fails if the masters were restored after the descriptor was opened. What it has read, written
@@ -222,11 +223,15 @@ class FileSystem {
   double GetCacheSeconds(const FileInfo& file, const struct stat& attributes) const;
 
   // Blocks while `must_wait` is true, and then until the kernel has the exact size. Gives up after
-  // the timeout, and if the file is purged or unreadable.
-  void WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait);
+  // the timeout, and if the file is purged or unreadable. Returns true if the kernel has that size.
+  bool WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> must_wait);
   // Delays the reply to a request that holds the lock of `inode` until the delegation has returned
   // and the kernel has the exact size, or until the timeout.
   void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
+
+  // Answers a write that may have taken its offset from a wrong size, and has had no effect. The
+  // reply is EINTR once the kernel has the exact size, or `error` if it does not get that.
+  void RequestWriteRetry(fuse_req_t request, fuse_ino_t inode, absl::Status error);
 
   // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if an expiry has begun
   // before or during that.
@@ -237,21 +242,26 @@ class FileSystem {
   void SynchronizeSize(uint64_t file_id, std::function<void(absl::Status)> send_reply,
                        fuse_ino_t skipped_inode = 0, TimePoint deadline = kNoDeadline);
 
+  // A probe that outlasts the last call would make an unmount fail with EBUSY. Runs `send_reply`
+  // after the lookup of the probe directory and the probes of `inode`. The request holds no lock.
+  void ReplyAfterProbes(std::optional<fuse_ino_t> inode, std::function<void()> send_reply);
+
   // Where the bytes of a write belong. An append has no `offset`.
   struct WritePlacement {
     std::optional<uint64_t> offset;
     WriteAtOptions options;
   };
+  // Returns Aborted if the write needs RequestWriteRetry().
   absl::StatusOr<WritePlacement> GetWritePlacement(const Descriptor& descriptor, pid_t thread_id,
                                                    int open_flags, uint64_t offset,
-                                                   SizeMatch match) const;
+                                                   SizeMatch match);
 
   // Calls TruncationGuard::TakeRemoval() if the file is open.
   bool TakeCapabilityRemoval(fuse_ino_t inode, pid_t thread_id);
 
-  // Precedes each page cache read. Returns true if `descriptor` is mapped, which that read of
-  // `thread_id` can establish. The file has no buffered write then.
-  bool VerifyMapping(Descriptor& descriptor, fuse_ino_t inode, pid_t thread_id);
+  // Precedes each page cache read. Returns true if `descriptor` is mapped, which `read` can
+  // establish. The file has no buffered write then.
+  bool VerifyMapping(Descriptor& descriptor, const PendingPageReads::Read& read);
   // Starts a task that drops the pages of `file`, so that its writes are buffered again.
   void StartDisablingWriteThrough(std::weak_ptr<SharedFile> file);
   void CacheProbeNames(const SharedFile& file);
@@ -271,6 +281,9 @@ class FileSystem {
 
   absl::Status WaitForNameChange(Future<absl::Status> change);
   absl::Status RemoveEntry(fuse_req_t request, const NodeTable::Link& link, EntryKind kind);
+
+  // Once true, stays true until the last descriptor of the node's file is released.
+  bool HasWriter(uint64_t node_id);
 
   // Completes this mount's pending writes to `inode`, if it has any.
   void DrainWrites(fuse_ino_t inode);

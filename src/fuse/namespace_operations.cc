@@ -255,8 +255,10 @@ absl::Status FileSystem::CheckAccess(fuse_req_t request, fuse_ino_t inode, int m
 absl::Status FileSystem::OpenDirectory(fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
   RETURN_IF_ERROR(CheckNode(request, inode));
   directories_.AddHandle(std::make_unique<DirectoryCursor>(client_), *file);
-  // The kernel sends no release for an open that it has abandoned.
-  if (fuse_reply_open(request, file) != 0) directories_.RemoveHandle(*file);
+  ReplyAfterProbes(/*inode=*/std::nullopt, [this, request, file = *file] {
+    // The kernel sends no release for an open that it has abandoned.
+    if (fuse_reply_open(request, &file) != 0) directories_.RemoveHandle(file);
+  });
   return absl::OkStatus();
 }
 

@@ -36,6 +36,8 @@ struct SharedFile {
   const uint64_t file_id;
   const std::shared_ptr<ReadDelegation> delegation;
   WriteThroughMode write_through;
+  // Keeps writes, and the flush of close(), in order while their callers are inspected.
+  FifoMutex write_order_mutex;
   WriteQueue writes;
   AdvisoryLocks locks;
   LockWaiters lock_waiters{locks};

@@ -28,8 +28,11 @@
 namespace rackfs {
 namespace {
 
+constexpr size_t kQueueCount = 2;
+// For each queue.
+constexpr size_t kMaxOperationCount = 63;
 // One of them stays the receiver, because blocked operations can depend on exempt requests.
-constexpr size_t kMaxThreadCount = 64;
+constexpr size_t kMaxThreadCount = kQueueCount * kMaxOperationCount + 1;
 // Further requests fail. In the kernel they would delay the exempt requests behind them. Only
 // about a thousand threads with writes of the maximum size reach this limit.
 constexpr size_t kMaxDeferredBytes = size_t{1} << 30;
@@ -50,6 +53,12 @@ struct Request {
   Buffer payload;
   // Set if the request is deferred.
   TimePoint arrival_time;
+};
+
+struct RequestQueue {
+  // Belongs to the receiver.
+  std::deque<Request> deferred_requests;
+  std::atomic<size_t> operation_count = 0;
 };
 
 // The others have no reply, or release locks and other resources.
@@ -121,11 +130,8 @@ class RequestLoop {
     while (AcquireReceiverRole()) {
       receiving_loop = this;
       while (receiving_loop != nullptr && !is_stopping_) {
-        FailExpiredRequests();
-        if (CanStartDeferredRequest()) {
-          ProcessDeferredRequest();
-          continue;
-        }
+        for (RequestQueue& queue : queues_) FailExpiredRequests(queue.deferred_requests);
+        if (TryProcessDeferredRequest()) continue;
         Request request;
         const int error_number = ReceiveRequest(request);
         if (error_number == ENODEV || fuse_session_exited(session_)) {
@@ -151,22 +157,21 @@ class RequestLoop {
     return !is_stopping_;
   }
 
-  bool CanStartOperation() {
-    if (!admission_.has_capacity()) return false;
-    const MutexLock lock(mutex_);
-    return idle_thread_count_ > 0 || threads_.size() < kMaxThreadCount;
+  bool CanStartOperation(const RequestQueue& queue) const {
+    return queue.operation_count < kMaxOperationCount && admission_.has_capacity();
   }
 
-  bool CanStartDeferredRequest() {
-    if (deferred_requests_.empty() || !CanStartOperation()) return false;
-    return !MayFail(deferred_requests_.front().GetHeader()) || !admission_.may_have_outage();
+  bool CanStartDeferredRequest(const RequestQueue& queue) const {
+    if (queue.deferred_requests.empty() || !CanStartOperation(queue)) return false;
+    return !MayFail(queue.deferred_requests.front().GetHeader()) || !admission_.may_have_outage();
   }
 
   void AdmitRequest(Request request) {
     const fuse_in_header& header = request.GetHeader();
-    const auto thread_id = static_cast<pid_t>(header.pid);
-    if ((deferred_requests_.empty() && CanStartOperation()) || admission_.is_exempt(thread_id)) {
-      ProcessRequest(std::move(request));
+    RequestQueue& queue = queues_[admission_.has_writer(header.nodeid) ? 1 : 0];
+    if ((queue.deferred_requests.empty() && CanStartOperation(queue)) ||
+        admission_.is_exempt(static_cast<pid_t>(header.pid))) {
+      ProcessRequest(queue, std::move(request));
       return;
     }
     if (header.opcode == FUSE_INTERRUPT &&
@@ -179,29 +184,32 @@ class RequestLoop {
     }
     deferred_bytes_ += header.len;
     request.arrival_time = TimePoint::clock::now();
-    deferred_requests_.push_back(std::move(request));
+    queue.deferred_requests.push_back(std::move(request));
   }
 
   // Returns false unless `request_id` is a deferred read whose sender has been killed.
   bool FailKilledRead(uint64_t request_id) {
-    const auto request =
-        std::ranges::find(deferred_requests_, request_id,
-                          [](const Request& entry) { return entry.GetHeader().unique; });
-    if (request == deferred_requests_.end()) return false;
-    const fuse_in_header& header = request->GetHeader();
-    if (header.opcode != FUSE_READ || !HasFatalSignal(static_cast<pid_t>(header.pid))) return false;
-    SendErrorReply(fuse_session_fd(session_), request_id, EINTR);
-    deferred_bytes_ -= header.len;
-    deferred_requests_.erase(request);
-    return true;
+    for (RequestQueue& queue : queues_) {
+      const auto request =
+          std::ranges::find(queue.deferred_requests, request_id,
+                            [](const Request& entry) { return entry.GetHeader().unique; });
+      if (request == queue.deferred_requests.end()) continue;
+      const fuse_in_header& header = request->GetHeader();
+      if (header.opcode != FUSE_READ || !HasFatalSignal(static_cast<pid_t>(header.pid))) break;
+      SendErrorReply(fuse_session_fd(session_), request_id, EINTR);
+      deferred_bytes_ -= header.len;
+      queue.deferred_requests.erase(request);
+      return true;
+    }
+    return false;
   }
 
-  void FailExpiredRequests() {
-    if (deferred_requests_.empty()) return;
+  void FailExpiredRequests(std::deque<Request>& requests) {
+    if (requests.empty()) return;
     const TimePoint end_time =
         std::min(TimePoint::clock::now() - admission_.timeout, admission_.get_failure_time());
-    for (auto request = deferred_requests_.begin();
-         request != deferred_requests_.end() && request->arrival_time <= end_time;) {
+    for (auto request = requests.begin();
+         request != requests.end() && request->arrival_time <= end_time;) {
       const fuse_in_header& header = request->GetHeader();
       if (!MayFail(header)) {
         ++request;
@@ -209,7 +217,7 @@ class RequestLoop {
       }
       FailRequest(header, "the request has waited for the timeout");
       deferred_bytes_ -= header.len;
-      request = deferred_requests_.erase(request);
+      request = requests.erase(request);
     }
   }
 
@@ -223,18 +231,31 @@ class RequestLoop {
     SendErrorReply(fuse_session_fd(session_), header.unique, EIO);
   }
 
-  void ProcessDeferredRequest() {
-    Request request = std::move(deferred_requests_.front());
-    deferred_requests_.pop_front();
+  // Takes the oldest request that can start.
+  bool TryProcessDeferredRequest() {
+    RequestQueue* selected = nullptr;
+    for (RequestQueue& queue : queues_) {
+      if (CanStartDeferredRequest(queue) &&
+          (selected == nullptr || queue.deferred_requests.front().arrival_time <
+                                      selected->deferred_requests.front().arrival_time)) {
+        selected = &queue;
+      }
+    }
+    if (selected == nullptr) return false;
+    Request request = std::move(selected->deferred_requests.front());
+    selected->deferred_requests.pop_front();
     deferred_bytes_ -= request.GetHeader().len;
-    ProcessRequest(std::move(request));
+    ProcessRequest(*selected, std::move(request));
+    return true;
   }
 
-  void ProcessRequest(Request request) {
+  void ProcessRequest(RequestQueue& queue, Request request) {
     current_request_id = request.GetHeader().unique;
     current_payload = std::move(request.payload);
     const fuse_buf buffer = {.size = request.bytes.size(), .mem = request.bytes.data()};
+    ++queue.operation_count;
     fuse_session_process_buf(session_, &buffer);
+    --queue.operation_count;
   }
 
   // Returns zero or an errno. Does not block.
@@ -270,7 +291,7 @@ class RequestLoop {
       std::array<pollfd, 2> requests = {{{.fd = fuse_session_fd(session_), .events = POLLIN},
                                          {.fd = stop_event_.GetValue(), .events = POLLIN}}};
       ppoll(requests.data(), requests.size(),
-            deferred_requests_.empty() ? nullptr : &kAdmissionCheckPeriod, nullptr);
+            deferred_bytes_ == 0 ? nullptr : &kAdmissionCheckPeriod, nullptr);
       try_receiving();
     });
     return result;
@@ -286,10 +307,10 @@ class RequestLoop {
   fuse_session* const session_;
   const RequestAdmission admission_;
   const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  std::array<RequestQueue, kQueueCount> queues_;
   // These belong to the receiver.
   AdaptivePolling polling_;
   Buffer receive_buffer_;
-  std::deque<Request> deferred_requests_;
   size_t deferred_bytes_ = 0;
 
   Mutex mutex_;

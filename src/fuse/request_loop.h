@@ -24,9 +24,12 @@ namespace rackfs {
 // The session must negotiate this limit for the payload of a write.
 inline constexpr size_t kMaxWriteBytes = kMiB;
 
-// Requests are deferred, in order, while all threads are blocked or `has_capacity` is false.
+// Requests are deferred while all threads of their queue are blocked or `has_capacity` is false.
+// Each of the two queues keeps its order.
 struct RequestAdmission {
   std::function<bool()> has_capacity;
+  // Selects the queue by node id, so that writes that wait do not delay the use of other files.
+  std::function<bool(uint64_t)> has_writer;
   // Selects the senders whose requests are never deferred. Their operations must not block.
   std::function<bool(pid_t)> is_exempt;
   // A request fails with EIO once it has been deferred for `timeout`, unless `get_failure_time`

@@ -56,15 +56,25 @@ def run_abortable_mount(cluster, mount_point, *options):
             process.kill()
 
 
-def create_injected_client(cluster, trace_file, *injections):
-    """Returns a command line whose threads have each "CALL:FAULT" of strace's --inject."""
+def create_injected_client(cluster, trace_file, injection, traces_children=True):
+    """Returns a command line that runs under strace's --inject=`injection`."""
     client = CommandLine(cluster.config_file)
     # LeakSanitizer cannot attach to a traced process.
     client.environment["LSAN_OPTIONS"] = "detect_leaks=0"
-    call_names = ",".join(injection.split(":")[0] for injection in injections)
-    client.program[:0] = ["strace", "-D", "-f", "--seccomp-bpf", "-o", trace_file,
-                          f"--trace={call_names}", *(f"--inject={text}" for text in injections)]
+    client.program[:0] = ["strace", "-D", *(["-f", "--seccomp-bpf"] if traces_children else []),
+                          "-o", trace_file, f"--trace={injection.partition(':')[0]}",
+                          f"--inject={injection}"]
     return client
+
+
+def create_unprivileged_client(cluster, trace_file):
+    """As without CAP_SYS_ADMIN, open_tree() succeeds only in the child with a user namespace."""
+    return create_injected_client(cluster, trace_file, "open_tree:error=EPERM",
+                                  traces_children=False)
+
+
+def create_client_without_clone(cluster, trace_file):
+    return create_injected_client(cluster, trace_file, "open_tree:error=EPERM")
 
 
 @contextlib.contextmanager

@@ -30,7 +30,6 @@ DETERMINISTIC_SCRIPTS = [
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
-    "blocked_writers_fail_reads_of_a_mount.py",
     "cache_servers_stay_on_slow_replica.py",
     "cold_read_stays_on_faulty_link.py",
     "degraded_read_fails_beside_slow_member.py",
@@ -48,7 +47,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "uploads_starve_repair.py",
     "writer_stays_on_slow_link.py",
     "writer_stays_on_slow_link.py peers",
-    "writers_of_a_renamed_file_get_estale.py",
 ]
 
 

@@ -301,8 +301,11 @@ bool HasFatalSignal(pid_t thread_id) {
   return false;
 }
 
-bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
-  const auto inspect = [=] {
+std::optional<bool> IsReadingMapping(pid_t thread_id, FileIdentity file) {
+  const auto inspect = [=]() -> std::optional<bool> {
+    if (!PrivateDescriptor(AT_FDCWD, GetThreadFilePath(thread_id, "maps"), O_RDONLY).IsValid()) {
+      return std::nullopt;
+    }
     const bool is_listed = SearchMappings(thread_id, file);
     const SystemCall call = WaitForBlockedCall(thread_id);
     // The mappings show the device of an overlay instead, but only a page fault blocks outside of
@@ -311,7 +314,7 @@ bool IsReadingMapping(pid_t thread_id, FileIdentity file) {
                ? !call.IsSplice()
                : call.state == "-1" || call.IsAnyOf({SYS_execve, SYS_execveat}) || call.MayCopyUp();
   };
-  return RunInspection(inspect).value_or(true);
+  return RunInspection(inspect).value_or(std::optional(true));
 }
 
 bool HasIoUringTransferAtPosition(pid_t thread_id, FileIdentity file) {

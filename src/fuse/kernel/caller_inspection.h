@@ -36,9 +36,9 @@ bool HasFatalSignal(pid_t thread_id);
 
 // Returns true if the thread has a memory mapping of `file` and is not blocked in sendfile(),
 // splice() or copy_file_range(), or if it is blocked in a page fault, in execve() or in a call that
-// can copy a file up to an overlay. Returns false if this process may not read its mappings, and
+// can copy a file up to an overlay. Returns nullopt if this process cannot open its mappings, and
 // true after a timeout, because mmap() holds their lock. The system call needs ptrace permission.
-bool IsReadingMapping(pid_t thread_id, FileIdentity file);
+std::optional<bool> IsReadingMapping(pid_t thread_id, FileIdentity file);
 
 // Returns true if an io_uring of the thread has a read or write of `file`, or of a registered file,
 // with the offset -1. An entry stays in its ring until the slot is reused. Returns false without

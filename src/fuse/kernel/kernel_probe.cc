@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <csignal>
 #include <optional>
 #include <vector>
 
@@ -49,6 +53,28 @@ std::vector<std::string> ListMountPaths(dev_t device) {
     }
   }
   return paths;
+}
+
+// Without CAP_SYS_ADMIN, a child makes the clone in a user namespace of its own.
+FileDescriptor CloneMount(const std::string& path) {
+  constexpr unsigned kFlags = OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC;
+  if (const int descriptor = open_tree(AT_FDCWD, path.c_str(), kFlags); descriptor >= 0) {
+    return FileDescriptor(descriptor);
+  }
+  // The child shares the descriptor table, and replaces this entry.
+  FileDescriptor clone(open("/", O_PATH | O_CLOEXEC));
+  const auto child_id = static_cast<pid_t>(
+      syscall(SYS_clone, CLONE_NEWUSER | CLONE_NEWNS | CLONE_FILES | SIGCHLD, 0, 0, 0, 0));
+  if (child_id == 0) {
+    const int descriptor = open_tree(AT_FDCWD, path.c_str(), kFlags);
+    const bool has_failed = syscall(SYS_dup3, descriptor, clone.GetValue(), O_CLOEXEC) < 0;
+    syscall(SYS_close, descriptor);
+    syscall(SYS_exit, has_failed);
+  }
+  int status = 1;
+  while (child_id > 0 && waitpid(child_id, &status, 0) < 0 && errno == EINTR) {
+  }
+  return status == 0 ? std::move(clone) : FileDescriptor(-1);
 }
 
 // This link belongs to the descriptor table of the main thread.
@@ -103,8 +129,7 @@ void KernelProbe::SetMount(std::string mount_path, dev_t device) {
 
 void KernelProbe::KeepClone(BackgroundTasks& tasks, std::function<bool()> is_needed) {
   FileDescriptor table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  FileDescriptor clone(
-      open_tree(AT_FDCWD, GetMountPath().c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  FileDescriptor clone = CloneMount(GetMountPath());
   if (!table.IsValid() || !clone.IsValid()) return;
   clone_descriptor_ = clone.GetValue();
   tasks_.StartLongTask(

@@ -43,12 +43,12 @@ class KernelProbe {
   // Must precede the first probe. `mount_path` is absolute, and `device` is its st_dev.
   void SetMount(std::string mount_path, dev_t device);
 
-  // With CAP_SYS_ADMIN, keeps a detached clone of the mount, through which probes reach it after it
-  // has been covered or lazily unmounted. Unlike a descriptor of the mount, the clone does not make
-  // an unmount fail, but the session does not end before its release. That follows once the mount
-  // has left the mount table and `is_needed` returns false, or when `tasks` stop. Their threads
-  // must share the descriptors of the process. Through the clone, it also keeps the probe directory
-  // from being evicted.
+  // With CAP_SYS_ADMIN or the permission to create a user namespace, keeps a detached clone of the
+  // mount, through which probes reach it after it has been covered or lazily unmounted. Unlike a
+  // descriptor of the mount, the clone does not make an unmount fail, but the session does not end
+  // before its release. That follows once the mount has left the mount table and `is_needed`
+  // returns false, or when `tasks` stop. Their threads must share the descriptors of the process.
+  // Through the clone, it also keeps the probe directory from being evicted.
   void KeepClone(BackgroundTasks& tasks, std::function<bool()> is_needed);
 
   // The paths of this class begin with "/", which is the root of the mount.

@@ -381,6 +381,11 @@ uint64_t KernelSizes::GetVersion(uint64_t file_id) {
   return file == nullptr ? 0 : file->state.version;
 }
 
+uint64_t KernelSizes::GetExactSize(uint64_t file_id) {
+  const MutexLock lock(mutex_);
+  return files_.at(file_id).GetExactSize();
+}
+
 void KernelSizes::RecordPageRead(uint64_t file_id, uint64_t node_id, uint64_t offset,
                                  uint64_t length) {
   const MutexLock lock(mutex_);
@@ -483,8 +488,12 @@ void KernelSizes::CompleteWrites(uint64_t file_id, const ContentState& state,
 
 void KernelSizes::CheckDelegation(uint64_t file_id) {
   const MutexLock lock(mutex_);
-  if (const File* const file = FindFile(file_id); file != nullptr && file->has_failed_probe) {
-    StartLockingProbes(file_id);
+  const File* const file = FindFile(file_id);
+  if (file == nullptr || !file->has_failed_probe) return;
+  StartLockingProbes(file_id);
+  // A request can keep the lock of the inode until a probe has succeeded.
+  for (const auto& [node_id, count] : file->descriptor_counts_by_node) {
+    if (nodes_[node_id].locked_request_count > 0) StartProbe(file_id, node_id, ProbeCall::kLookUp);
   }
 }
 

@@ -148,6 +148,8 @@ class KernelSizes {
 
   // Returns the newest known version of an open file.
   uint64_t GetVersion(uint64_t file_id);
+  // Returns its size with the unacknowledged writes, and without an extension.
+  uint64_t GetExactSize(uint64_t file_id);
   // Call this for each read of pages, which proves that its range is not cached.
   void RecordPageRead(uint64_t file_id, uint64_t node_id, uint64_t offset, uint64_t length);
   // Precedes the reply to a read of pages that has found the end of the file at `end_offset`, in

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import ctypes
-import errno
 import functools
 import mmap
 import os
@@ -166,10 +165,10 @@ def test_writes_do_not_use_an_extended_size(shared_cluster, directory, tmp_path)
             append = start_blocking_call(executor, os.pwritev, descriptor, [b"third"], -1,
                                          os.RWF_APPEND)
         assert wait_for_results() == [6]
-        assert append.exception().errno == errno.ESTALE
-        assert get_kernel_size(descriptor) == 12
-        assert io_uring.read_range(descriptor, 100, 6) == b"second"
-    assert shared_cluster.read_file(f"{directory}/file") == b"first,second"
+        assert append.result() == 5
+        assert get_kernel_size(descriptor) == os.lseek(descriptor, 0, os.SEEK_CUR) == 17
+        assert io_uring.read_range(descriptor, 100, 6) == b"secondthird"
+    assert shared_cluster.read_file(f"{directory}/file") == b"first,secondthird"
 
 
 @pytest.mark.parametrize("flags", [0, os.O_DSYNC], ids=["buffered", "synchronous"])

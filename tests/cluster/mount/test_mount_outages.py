@@ -69,6 +69,24 @@ def test_recall_is_answered_behind_many_large_writes(memory_cluster, tmp_path):
         wait_until(lambda: get_kernel_size(reader) == 5)
 
 
+@pytest.mark.root
+def test_blocked_writers_do_not_block_reads(memory_cluster, tmp_path):
+    """The writes wait for a third rack until the mount is aborted."""
+    thread_count = 150
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    memory_cluster.write_file("/input", b"content")
+    with (ThreadPoolExecutor(thread_count + 1) as executor, contextlib.ExitStack() as stack,
+          run_abortable_mount(memory_cluster, tmp_path / "mount", "--timeout=1h")):
+        stack.enter_context(pause_process(memory_cluster.get_nodes(role="chunkserver")[0]))
+        descriptors = [os.open(tmp_path / f"mount/{index}", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+                       for index in range(thread_count)]
+        for descriptor in descriptors:
+            stack.callback(get_errno, os.close, descriptor)
+        for descriptor in descriptors:
+            start_blocking_call(executor, os.write, descriptor, b"content")
+        assert executor.submit((tmp_path / "mount/input").read_bytes).result(30) == b"content"
+
+
 def test_waiting_calls_share_the_timeout(memory_cluster, tmp_path):
     call_count = 640
     memory_cluster.start_nodes(*CLUSTER_OPTIONS)

@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from local_cluster import COMMAND_TIMEOUT_SECONDS, CommandLine, wait_until
-from mounts import (open_descriptor, pause_process, run_abortable_mount, run_mount_process,
+from mounts import (create_client_without_clone, create_unprivileged_client, open_descriptor,
+                    pause_process, run_abortable_mount, run_mount, run_mount_process,
                     start_blocking_call)
 from test_mount_expiry import has_extended_size
 from test_mount_write_offsets import pause_processes
@@ -34,7 +35,8 @@ def evict_dentries(root):
     assert ctypes.CDLL(None).mount(None, bytes(root), None, MS_REMOUNT, None) == 0
 
 
-def measure_fsync_beside_a_rename(cluster, root, evicts_dentries, create_mount_client=None):
+def measure_fsync_beside_a_rename(cluster, root, evicts_dentries, create_mount_client=None,
+                                  has_clone=True):
     """Returns the seconds that both calls need after another client has changed the size."""
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     cluster.run_command("mkdir", "/data")
@@ -48,7 +50,7 @@ def measure_fsync_beside_a_rename(cluster, root, evicts_dentries, create_mount_c
                                stdin=subprocess.PIPE) as truncation,
           ExitStack() as stack, ThreadPoolExecutor() as executor,
           run_abortable_mount(mount_client, root, "--path=/data") as process):
-        wait_until(lambda: create_mount_client or has_pinned_probe_directory(process))
+        wait_until(lambda: not has_clone or has_pinned_probe_directory(process))
         descriptor = stack.enter_context(open_descriptor(root / "file", os.O_WRONLY))
         with ExitStack() as pauses:
             for server in servers:
@@ -74,6 +76,13 @@ def test_fsync_does_not_wait_for_a_rename(cluster, tmp_path, evicts_dentries):
     assert seconds < STALL_SECONDS
 
 
+def test_unprivileged_fsync_does_not_wait_for_a_rename(cluster, tmp_path):
+    seconds = measure_fsync_beside_a_rename(
+        cluster, tmp_path / "mount", evicts_dentries=True,
+        create_mount_client=lambda: create_unprivileged_client(cluster, tmp_path / "trace"))
+    assert seconds < STALL_SECONDS
+
+
 def append_after_an_eviction(cluster, root):
     """Returns the error of an append in an outage, in which a lookup keeps the root locked."""
     masters = cluster.get_nodes(role="master")
@@ -93,6 +102,14 @@ def test_append_waits_in_an_outage_after_an_eviction(memory_cluster, tmp_path):
     with run_mount_process(memory_cluster, tmp_path / "mount") as process:
         wait_until(lambda: has_pinned_probe_directory(process))
         assert append_after_an_eviction(memory_cluster, tmp_path / "mount") is None
+    assert memory_cluster.read_file("/log") == b"line"
+
+
+@pytest.mark.parametrize("create_client", [create_unprivileged_client, create_client_without_clone])
+def test_unprivileged_mount_appends_after_an_eviction(memory_cluster, tmp_path, create_client):
+    memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    with run_mount(create_client(memory_cluster, tmp_path / "trace"), tmp_path / "mount") as mount:
+        assert append_after_an_eviction(memory_cluster, mount) is None
     assert memory_cluster.read_file("/log") == b"line"
 
 

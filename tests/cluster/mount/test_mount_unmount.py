@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from mounts import run_abortable_mount
+from mounts import create_client_without_clone, run_abortable_mount
 
 pytestmark = pytest.mark.root
 
@@ -34,3 +34,18 @@ def test_unmount_succeeds_directly_after_a_truncation(shared_cluster, directory,
         shared_cluster.write_file(f"{directory}/file{index}", b"a")
         path = tmp_path / f"mount{index}/file{index}"
         assert try_unmount_after_close(shared_cluster, directory, path, os.O_WRONLY | os.O_TRUNC)
+
+
+@pytest.mark.parametrize("call", [os.stat, os.listdir])
+@pytest.mark.parametrize("has_clone", [True, False])
+def test_unmount_succeeds_directly_after_a_lookup(shared_cluster, directory, tmp_path, call,
+                                                  has_clone):
+    shared_cluster.run_command("mkdir", f"{directory}/subdirectory")
+    client = (shared_cluster if has_clone
+              else create_client_without_clone(shared_cluster, tmp_path / "trace"))
+    unmount = ctypes.CDLL(None).umount2
+    for index in range(40):
+        root = tmp_path / f"mount{index}"
+        with run_abortable_mount(client, root, "--path", directory):
+            call(root / "subdirectory")
+            assert unmount(bytes(root), 0) == 0

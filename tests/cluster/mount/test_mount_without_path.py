@@ -8,18 +8,26 @@ import pytest
 
 import io_uring
 from local_cluster import wait_until
-from mounts import open_descriptor, pause_process, run_mount_process, run_program
+from mounts import (create_unprivileged_client, open_descriptor, pause_process, run_mount_process,
+                    run_program)
 from test_mount_coherence import append_bytes
 from test_mount_expiry import get_cached_size, has_extended_size
+from test_mount_write_offsets import pause_processes
 
 pytestmark = pytest.mark.root
 
 
 @pytest.mark.parametrize("is_covered", [False, True], ids=["lazily_unmounted", "covered"])
-def test_open_file_stays_current(shared_cluster, directory, mount, tmp_path, is_covered):
+@pytest.mark.parametrize("is_privileged", [True, False], ids=["privileged", "unprivileged"])
+def test_open_file_stays_current(shared_cluster, directory, mount, tmp_path, is_covered,
+                                 is_privileged):
     (mount / "file").write_bytes(b"first,")
     mount_point = tmp_path / "hidden"
-    with run_mount_process(shared_cluster, mount_point, "--path", directory) as process:
+    # pause_process() does not support a traced process.
+    masters = shared_cluster.get_nodes(role="master")
+    client = (shared_cluster if is_privileged
+              else create_unprivileged_client(shared_cluster, tmp_path / "trace"))
+    with run_mount_process(client, mount_point, "--path", directory) as process:
         with open_descriptor(mount_point / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
             command = ["mount", "-t", "tmpfs", "cover"] if is_covered else ["umount", "--lazy"]
             run_program(*command, mount_point)
@@ -27,7 +35,7 @@ def test_open_file_stays_current(shared_cluster, directory, mount, tmp_path, is_
                 append_bytes(mount / "file", b"second")
                 assert io_uring.read_range(descriptor, 100, 6) == b"second"
                 assert os.lseek(descriptor, 0, os.SEEK_END) == 12
-                with pause_process(process):
+                with (pause_process(process) if is_privileged else pause_processes(masters)):
                     wait_until(lambda: has_extended_size(descriptor))
                 wait_until(lambda: get_cached_size(descriptor) == 12)
             finally:
@@ -47,7 +55,7 @@ def has_mount_clone(process):
 def run_unreachable_mount(cluster, mount_point, directory):
     """Yields a path to the root of a mount that has neither a mount point nor a clone.
 
-    A mount without CAP_SYS_ADMIN never has a clone.
+    A mount without CAP_SYS_ADMIN and user namespaces never has a clone.
     """
     with (run_mount_process(cluster, mount_point, "--path", directory) as process,
           open_descriptor(mount_point, os.O_PATH) as root):

@@ -1,0 +1,94 @@
+"""A write whose offset may come from a wrong size gets EINTR, after which Python repeats it."""
+
+import contextlib
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import CommandLine, wait_until
+from mounts import open_descriptor, pause_process, run_mount, run_mount_process, start_blocking_call
+from test_mount_expiry import CLUSTER_OPTIONS, has_extended_size
+from test_mount_races import repeat_call
+from test_mount_write_offsets import pause_processes
+
+pytestmark = pytest.mark.root
+
+
+def create_client(cluster, has_ptrace_permission):
+    client = CommandLine(cluster.config_file)
+    if not has_ptrace_permission:
+        client.program[:0] = ["setpriv", "--bounding-set=-sys_ptrace"]
+    return client
+
+
+def test_append_flag_succeeds_after_an_outage(memory_cluster, tmp_path):
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    memory_cluster.write_file("/file", b"first,")
+    masters = memory_cluster.get_nodes(role="master")
+    with (run_mount(memory_cluster, tmp_path / "mount") as mount, ThreadPoolExecutor(1) as executor,
+          open_descriptor(mount / "file", os.O_RDWR) as descriptor):
+        with pause_processes(masters):
+            wait_until(lambda: has_extended_size(descriptor))
+            append = start_blocking_call(executor, os.pwritev, descriptor, [b"second"], -1,
+                                         os.RWF_APPEND)
+        assert append.result() == 6
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 12
+    assert memory_cluster.read_file("/file") == b"first,second"
+
+
+@pytest.mark.parametrize("stop_seconds", [0.45, 2])
+def test_append_succeeds_directly_after_a_mount_resumes(shared_cluster, directory, tmp_path,
+                                                        stop_seconds):
+    shared_cluster.write_file(f"{directory}/file", b"a")
+    with (run_mount_process(shared_cluster, tmp_path / "mount", "--path", directory) as process,
+          open_descriptor(tmp_path / "mount/file", os.O_RDWR | os.O_APPEND) as descriptor):
+        with pause_process(process):
+            time.sleep(stop_seconds)
+        assert os.write(descriptor, b"b") == 1
+        assert os.lseek(descriptor, 0, os.SEEK_CUR) == 2
+    assert shared_cluster.read_file(f"{directory}/file") == b"ab"
+
+
+def test_overwrite_of_an_append_needs_no_ptrace_permission(shared_cluster, directory, mount,
+                                                           tmp_path):
+    (mount / "file").write_bytes(bytes(8))
+    client = create_client(shared_cluster, has_ptrace_permission=False)
+
+    def overwrite_byte(offset):
+        with open_descriptor(tmp_path / "writer/file", os.O_WRONLY | os.O_SYNC) as descriptor:
+            os.pwrite(descriptor, b"b", offset)
+
+    with (run_mount(client, tmp_path / "writer", "--path", directory) as writer,
+          open_descriptor(writer / "file", os.O_RDONLY),
+          open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as appender,
+          contextlib.ExitStack() as stack):
+        for _ in range(4):
+            stack.enter_context(repeat_call(lambda: overwrite_byte(0)))
+        for offset in range(8, 308):
+            os.write(appender, b"a")
+            overwrite_byte(offset)
+    assert (mount / "file").read_bytes() == b"b" + bytes(7) + b"b" * 300
+
+
+@pytest.mark.parametrize("has_ptrace_permission", [True, False])
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["overwrite", "append"])
+def test_writes_under_two_names_succeed(shared_cluster, directory, mount, tmp_path, flags,
+                                        has_ptrace_permission):
+    def write_blocks(descriptor, block):
+        for _ in range(20):
+            assert os.pwritev(descriptor, [block], os.fstat(descriptor).st_size, flags) == 100
+        os.fsync(descriptor)
+
+    client = create_client(shared_cluster, has_ptrace_permission)
+    with (run_mount(client, tmp_path / "writer", "--path", directory) as writer,
+          ThreadPoolExecutor(2) as executor):
+        for index in range(20):
+            with open_descriptor(writer / "old", os.O_WRONLY | os.O_CREAT) as first:
+                path = (mount / "old").rename(mount / f"new{index}")
+                with open_descriptor(writer / path.name, os.O_WRONLY) as second:
+                    list(executor.map(write_blocks, (first, second), (b"a" * 100, b"b" * 100)))
+            content = path.read_bytes()
+            assert 0 not in content
+            assert len(content) == 4000 if flags else 2000 <= len(content) <= 4000
