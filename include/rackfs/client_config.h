@@ -31,8 +31,9 @@ struct ClientConfig {
   // from one client to another, whose read-ahead would otherwise take the memory of its writes.
   bool shares_wide_memory = true;
   // If true, AppendRecord(), WriteAt(), a WriteFile() of up to 8 MiB and a read of up to 64 MiB are
-  // refused at their start while their disks have too many such requests pending. Otherwise they
-  // wait behind those, and every operation retries the refusals of servers until its timeout.
+  // refused at their start while their disks have too many such requests pending, and so is any
+  // operation while this client has too many. Otherwise operations wait, and retry the refusals of
+  // servers until their timeout, so the program must bound their number itself.
   bool fails_fast_on_overload = true;
 };
 

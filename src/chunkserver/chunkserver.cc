@@ -126,16 +126,16 @@ struct Chunkserver::Components {
       : server(runtime, std::move(keys), std::move(options)),
         rpc_server(runtime, server.keys, GetRpcServerOptions(server)),
         fetch_service(server, rpc_server),
-        admission_service(server, rpc_server),
         cache_service(server, rpc_server),
+        admission_service(server, cache_service, rpc_server),
         heartbeat_runtime(second_runtime),
         heartbeat_sender(heartbeat_runtime, server.keys, server.options, server.exchange) {}
 
   ServerContext server;
   RpcServer rpc_server;
   FetchService fetch_service;
-  AdmissionService admission_service;
   CacheService cache_service;
+  AdmissionService admission_service;
   Runtime& heartbeat_runtime;
   HeartbeatSender heartbeat_sender;
 };

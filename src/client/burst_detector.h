@@ -26,6 +26,8 @@ class BurstDetector {
   TimePoint window_end_time_ = TimePoint::min();
   uint64_t window_count_ = 0;
   double min_burst_count_ = 0;
+  // Until this time, further starts may raise `burst_pending_count_`.
+  TimePoint growth_end_time_ = TimePoint::min();
   uint64_t burst_pending_count_ = 0;
   TimePoint burst_end_time_ = TimePoint::min();
 };

@@ -31,6 +31,16 @@ TEST(BurstDetectorTest, BurstEndsWhenFewOperationsFollow) {
   EXPECT_FALSE(detector.IsInBurst(now));
 }
 
+TEST(BurstDetectorTest, GroupsThatOnlyAddToABacklogAreNoBurst) {
+  BurstDetector detector;
+  TimePoint now;
+  uint64_t pending_count = 0;
+  for (int group = 0; group < 10; ++group, now += 1s) {
+    for (int index = 0; index < 8; ++index) detector.RecordStart(now, ++pending_count);
+    EXPECT_EQ(detector.IsInBurst(now), group == 0);
+  }
+}
+
 TEST(BurstDetectorTest, PoissonArrivalsAreRarelyABurst) {
   for (const double rate : {2.0, 20.0, 200.0}) {
     BurstDetector detector;

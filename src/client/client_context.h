@@ -51,7 +51,22 @@ struct ClientContext {
       : runtime(client_runtime),
         config(std::move(client_config)),
         fetch_workers(workers),
-        write_tuning(tuning) {}
+        write_tuning(tuning) {
+    if (!config.fails_fast_on_overload) DisableEarlyRefusals();
+  }
+
+  // See ClientCore::DisableEarlyRefusals().
+  void DisableEarlyRefusals() {
+    for (BacklogLimiter* limiter : {&read_limiter, &write_limiter, &small_write_limiter,
+                                    &masters.GetQueryLimiter(), &masters.GetMutationLimiter()}) {
+      limiter->DisableRefusals();
+    }
+    retry_budget.DisableRefusals();
+    read_admitter.DisableRefusals();
+    write_admitter.DisableRefusals();
+    memory.writes.DisableRefusals();
+    memory.demand_reads.DisableRefusals();
+  }
 
   // The time at which an operation fails unless it makes progress from now on.
   TimePoint GetDeadline() const { return runtime.GetTime() + config.timeout; }
@@ -74,18 +89,15 @@ struct ClientContext {
   const WriteTuning write_tuning;
   RpcClient rpc{runtime, MakeRpcOptions(config)};
   RequestBudget retry_budget{runtime,
-                             {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2},
-                             config.fails_fast_on_overload};
+                             {.capacity = 1024, .tokens_per_success = 0.5, .tokens_per_second = 2}};
   RequestBudget hedge_budget{runtime,
                              {.capacity = 64, .tokens_per_success = 0.05, .tokens_per_second = 5}};
   // Streams are exempt: their windows bound their backlog.
   BacklogLimiter read_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter write_limiter{runtime, retry_budget, BacklogLimiter::GetTransferOptions()};
   BacklogLimiter small_write_limiter{runtime, retry_budget, BacklogLimiter::GetSmallWriteOptions()};
-  RequestAdmitter read_admitter{runtime, rpc, read_limiter, RequestAdmitter::Kind::kRead,
-                                config.fails_fast_on_overload};
-  RequestAdmitter write_admitter{runtime, rpc, write_limiter, RequestAdmitter::Kind::kWrite,
-                                 config.fails_fast_on_overload};
+  RequestAdmitter read_admitter{runtime, rpc, read_limiter, RequestAdmitter::Kind::kRead};
+  RequestAdmitter write_admitter{runtime, rpc, write_limiter, RequestAdmitter::Kind::kWrite};
   RateLimiter bandwidth_limiter{
       runtime, {.bytes_per_second = config.max_bytes_per_second, .records_wait_time = false}};
   MemoryBudget memory{runtime, config.timeout, config.memory_bytes,

@@ -94,16 +94,7 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> ClientCore::OpenRefusableStr
 }
 
 Task<absl::Status> ClientCore::DisableEarlyRefusals() {
-  for (BacklogLimiter* limiter :
-       {&context_->read_limiter, &context_->write_limiter, &context_->small_write_limiter,
-        &context_->masters.GetQueryLimiter(), &context_->masters.GetMutationLimiter()}) {
-    limiter->DisableRefusals();
-  }
-  context_->retry_budget.DisableRefusals();
-  context_->read_admitter.DisableRefusals();
-  context_->write_admitter.DisableRefusals();
-  context_->memory.writes.DisableRefusals();
-  context_->memory.demand_reads.DisableRefusals();
+  context_->DisableEarlyRefusals();
   co_return absl::OkStatus();
 }
 

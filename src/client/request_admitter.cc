@@ -1,6 +1,7 @@
 #include "client/request_admitter.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -32,6 +33,12 @@ constexpr Duration kOverloadMemory = 10s;
 constexpr Duration kMinOverloadLatency = 2s;
 constexpr Duration kRetryDelay = 200ms;
 
+// Any group of readers exceeds the limit for reads of over kMaxShortReadBytes. Until the client has
+// had to fail a request, such a read asks again kRepetitionDelay after its start, and is not
+// announced if it starts within kMaxReplacementDelay of the end of another.
+constexpr Duration kRepetitionDelay = 800ms;
+constexpr Duration kMaxReplacementDelay = 200ms;
+
 }  // namespace
 
 // One request on the disks of its replicas. Destruction releases it.
@@ -47,12 +54,12 @@ class RequestAdmitter::Admission {
 
   // The task does not keep the admission alive.
   static Task<Answer> AddDisk(const std::shared_ptr<Admission>& self,
-                              const proto::ReplicaLocation& replica, uint64_t byte_count) {
-    Target& target = self->targets_.emplace_back(Target{.address = replica.address()});
+                              const proto::ReplicaLocation& replica,
+                              const proto::AdmitRequestRequest& request) {
+    Target& target = self->targets_.emplace_back(replica.address(), request);
     target.request.set_disk_id(replica.disk_id());
     target.request.set_request_id(self->request_id_);
     target.request.set_is_write(self->admitter_.kind_ == Kind::kWrite);
-    target.request.set_byte_count(byte_count);
     return SendAdmission(self->admitter_, self, target, self->call_timeout_);
   }
 
@@ -108,8 +115,13 @@ RequestAdmitter::Ticket RequestAdmitter::StartOperation(TimePoint start_time) {
   const auto position = start_times_.insert(start_times_.end(), runtime_.GetTime());
   burst_detector_.RecordStart(start_time, start_times_.size());
   // The limiter keeps a flood below the depth of its onset, where it would pass for a closed loop.
-  if (limiter_.IsRefusing(*position)) burst_detector_.EndBurst();
+  // A client whose requests fail is part of a lasting overload, however it groups them.
+  if (limiter_.IsRefusing(*position) || HasRecentFailure(*position)) burst_detector_.EndBurst();
   return {this, [this, position](void* /*unused*/) {
+            if (completion_time_ < runtime_.GetTime() - kMaxReplacementDelay) {
+              replaceable_count_ = 0;
+            }
+            ++replaceable_count_;
             completion_time_ = runtime_.GetTime();
             latency_ = completion_time_ - *position;
             start_times_.erase(position);
@@ -128,7 +140,7 @@ bool RequestAdmitter::NeedsAdmission(uint64_t byte_count) const {
 
 Task<absl::StatusOr<RequestAdmitter::Ticket>> RequestAdmitter::AdmitRequest(
     google::protobuf::RepeatedPtrField<proto::ReplicaLocation> replicas, uint64_t byte_count,
-    TimePoint start_time) {
+    TimePoint start_time, ChunkId chunk_id) {
   const TimePoint now = runtime_.GetTime();
   // A refusal would be late, and after a failover many such requests arrive together.
   if (!HasRecentRefusal(now) && now - start_time > kMaxStartDelay) co_return nullptr;
@@ -143,28 +155,61 @@ Task<absl::StatusOr<RequestAdmitter::Ticket>> RequestAdmitter::AdmitRequest(
         "the cluster is overloaded: its chunkservers refuse the requests of this client",
         kRetryDelay);
   }
+  const bool is_tolerant =
+      kind_ == Kind::kRead && byte_count > kMaxShortReadBytes && !HasRecentFailure(now);
+  if (is_tolerant && TryReplaceOperation(start_time)) co_return nullptr;
   recent_announcements_.AddAmount(now, 1);
+  replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
+                                std::mem_fn(&proto::ReplicaLocation::is_suspect)),
+                 replicas.end());
+  proto::AdmitRequestRequest request;
+  request.set_byte_count(byte_count);
+  request.set_chunk_id(chunk_id);
+  request.set_replica_count(replicas.size());
+  absl::StatusOr<Ticket> ticket = co_await AnnounceRequest(replicas, request);
+  if (!ticket.ok() && is_tolerant) {
+    co_await runtime_.SleepUntil(start_time + kRepetitionDelay);
+    request.set_is_repetition(true);
+    ticket = co_await AnnounceRequest(replicas, request);
+  }
+  if (!ticket.ok()) {
+    failure_time_ = runtime_.GetTime();
+    recent_refusals_.AddAmount(failure_time_, 1);
+  }
+  co_return ticket;
+}
+
+bool RequestAdmitter::TryReplaceOperation(TimePoint start_time) {
+  if (replaceable_count_ == 0 || completion_time_ < start_time - kMaxReplacementDelay) return false;
+  --replaceable_count_;
+  return true;
+}
+
+Task<absl::StatusOr<RequestAdmitter::Ticket>> RequestAdmitter::AnnounceRequest(
+    const google::protobuf::RepeatedPtrField<proto::ReplicaLocation>& replicas,
+    const proto::AdmitRequestRequest& request) {
+  const TimePoint now = runtime_.GetTime();
   const bool waits_for_all =
       HasRecentRefusal(now) || HasOperationOlderThan(now - kMinOverloadLatency);
   const auto admission =
       std::make_shared<Admission>(*this, waits_for_all ? kCallTimeout : kAnswerTimeout);
   AttemptSet<Answer> answers(runtime_);
   for (int index = 0; index < replicas.size(); ++index) {
-    if (replicas[index].is_suspect()) continue;
-    answers.StartAttempt(index, Admission::AddDisk(admission, replicas[index], byte_count));
+    answers.StartAttempt(index, Admission::AddDisk(admission, replicas[index], request));
   }
   const absl::Status status = co_await CollectAnswers(answers, waits_for_all);
   // The first operations of a burst started before it could be recognized.
-  if (!status.ok() && !burst_detector_.IsInBurst(runtime_.GetTime())) {
-    recent_refusals_.AddAmount(runtime_.GetTime(), 1);
-    co_return status;
-  }
+  if (!status.ok() && !burst_detector_.IsInBurst(runtime_.GetTime())) co_return status;
   admission->MarkRunning();
   co_return admission;
 }
 
 bool RequestAdmitter::HasRecentRefusal(TimePoint now) const {
   return refusal_time_ > now - kOverloadMemory;
+}
+
+bool RequestAdmitter::HasRecentFailure(TimePoint now) const {
+  return failure_time_ > now - kOverloadMemory;
 }
 
 bool RequestAdmitter::HasOperationOlderThan(TimePoint time) const {

@@ -17,10 +17,9 @@ constexpr Duration kMaxFailureDelay = 200ms;
 
 }  // namespace
 
-RequestBudget::RequestBudget(Runtime& runtime, Limits limits, bool may_refuse)
+RequestBudget::RequestBudget(Runtime& runtime, Limits limits)
     : runtime_(runtime),
       limits_(limits),
-      may_refuse_(may_refuse),
       token_count_(limits.capacity),
       refill_time_(runtime.GetTime()) {}
 

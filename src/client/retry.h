@@ -17,7 +17,7 @@ class RequestBudget {
     double tokens_per_second;
   };
 
-  RequestBudget(Runtime& runtime, Limits limits, bool may_refuse = true);
+  RequestBudget(Runtime& runtime, Limits limits);
 
   void RecordSuccess() { AddTokens(limits_.tokens_per_success); }
   bool TryConsumeToken();
@@ -36,7 +36,7 @@ class RequestBudget {
 
   Runtime& runtime_;
   Limits limits_;
-  bool may_refuse_;
+  bool may_refuse_ = true;
   double token_count_;
   TimePoint refill_time_;
   TimePoint shortage_time_ = TimePoint::min();

@@ -11,6 +11,7 @@ namespace {
 // An eighth of the reference speed and request size leaves the durations unchanged.
 constexpr uint64_t kScaleDivisor = 8;
 constexpr uint64_t kRequestBytes = 4 * kMiB / kScaleDivisor;
+constexpr uint64_t kLargeBytes = 20 * kMiB;
 // Of five disks, for the mix of the main job.
 constexpr double kCapacityBytesPerSecond = 40e6;
 
@@ -31,6 +32,20 @@ class RequestAdmissionTest : public ControlTest {
     // The servers measure the seek time.
     load_->OfferLoad(kCapacityBytesPerSecond / 2, 5s);
     load_->TakeOutcomes();
+  }
+
+  void StartLargeRequestLoad(double read_fraction) {
+    options_.rack_count = 3;
+    options_.chunkservers_per_rack = 1;
+    options_.use_encryption = false;
+    options_.chunkserver.cache_bytes = 0;
+    options_.bandwidth.disk_bandwidth = 2 * kLargeBytes;
+    options_.master = {.chunk_bytes = 64 * kMiB};
+    StartCluster(1);
+    load_.emplace(*cluster_, OpenLoopLoadOptions{.files_per_team = 1,
+                                                 .file_bytes = kLargeBytes,
+                                                 .request_bytes = kLargeBytes,
+                                                 .read_fraction = read_fraction});
   }
 
   // Runs `loop_count` loops of `request_count` requests each, and returns the number of errors.
@@ -64,6 +79,15 @@ class RequestAdmissionTest : public ControlTest {
     results.push_back(result);
   }
 
+  static Task<int> ReadLargeFiles(ClientCore& client, size_t team_index, int read_count) {
+    int error_count = 0;
+    for (; read_count > 0; --read_count) {
+      const auto data = co_await client.ReadFile(OpenLoopLoad::GetPath(team_index, 0), {});
+      error_count += data.ok() ? 0 : 1;
+    }
+    co_return error_count;
+  }
+
   static Task<> WriteStream(ClientCore& client, std::string path) {
     const std::shared_ptr<StreamWriter> writer = client.CreateFile({.path = std::move(path)});
     const Buffer data = Buffer::AllocateZeroed(kMiB);
@@ -84,6 +108,19 @@ class RequestAdmissionTest : public ControlTest {
     EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.99)), 2);
     EXPECT_GT(outcomes.size() * kRequestBytes / ToSeconds(kDuration), capacity_bytes_per_second);
     EXPECT_GT(std::ranges::count(outcomes, false, &RequestOutcome::is_read), outcomes.size() / 8);
+  }
+
+  // Expects that the requests which start 10 s or more into an overload do not queue.
+  void ExpectLastingOverloadIsRefused(double bytes_per_second) {
+    const TimePoint start_time = GetWorld().GetTime() + 10s;
+    load_->OfferLoad(bytes_per_second, 20s);
+    std::vector<RequestOutcome> outcomes = load_->TakeOutcomes();
+    std::erase_if(outcomes, [&](const auto& outcome) { return outcome.start_time < start_time; });
+    EXPECT_GT(
+        std::erase_if(outcomes, [](const auto& outcome) { return IsOverloaded(outcome.status); }),
+        0);
+    for (const RequestOutcome& outcome : outcomes) ASSERT_OK(outcome.status);
+    EXPECT_LT(ToSeconds(ComputeLatencyQuantile(outcomes, 0.9)), 3);
   }
 
   std::optional<OpenLoopLoad> load_;
@@ -114,18 +151,7 @@ INSTANTIATE_TEST_SUITE_P(Factors, OverloadFactorTest, ::testing::Values(1.25, 2,
 class LargeRequestTest : public RequestAdmissionTest, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(LargeRequestTest, ExcessIsRefusedAndTheRestDoesNotQueue) {
-  constexpr uint64_t kLargeBytes = 20 * kMiB;
-  options_.rack_count = 3;
-  options_.chunkservers_per_rack = 1;
-  options_.use_encryption = false;
-  options_.chunkserver.cache_bytes = 0;
-  options_.bandwidth.disk_bandwidth = 2 * kLargeBytes;
-  options_.master = {.chunk_bytes = 64 * kMiB};
-  StartCluster(1);
-  load_.emplace(*cluster_, OpenLoopLoadOptions{.files_per_team = 1,
-                                               .file_bytes = kLargeBytes,
-                                               .request_bytes = kLargeBytes,
-                                               .read_fraction = GetParam() ? 1.0 : 0.0});
+  StartLargeRequestLoad(/*read_fraction=*/GetParam() ? 1 : 0);
   const double capacity = (GetParam() ? 3.0 : 1.0) * options_.bandwidth.disk_bandwidth;
 
   load_->OfferLoad(capacity / 2, 2s);
@@ -139,6 +165,43 @@ TEST_P(LargeRequestTest, ExcessIsRefusedAndTheRestDoesNotQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, LargeRequestTest, ::testing::Bool());
+
+TEST_F(RequestAdmissionTest, LargeReadsOfManyClosedLoopsAreNotRefused) {
+  StartLargeRequestLoad(/*read_fraction=*/1);
+  constexpr size_t kThreadCount = 3;
+  constexpr size_t kClientCount = 8;
+  std::vector<int> error_counts;
+  for (size_t thread_index = 0; thread_index < kThreadCount; ++thread_index) {
+    for (size_t team_index = 0; team_index < kClientCount; ++team_index) {
+      const ClientNode& client = load_->GetClient(0, team_index);
+      client.process->GetRuntime().Spawn(
+          CollectResult(ReadLargeFiles(*client.core, team_index, 2), error_counts));
+    }
+    GetWorld().RunFor(100ms);
+  }
+  while (error_counts.size() < kThreadCount * kClientCount) GetWorld().RunFor(1s);
+  EXPECT_EQ(absl::c_accumulate(error_counts, 0), 0);
+}
+
+TEST_F(RequestAdmissionTest, OverloadInSmallGroupsIsRefused) {
+  StartLoad({.team_count = 4, .requests_per_arrival = 6});
+  ExpectLastingOverloadIsRefused(2 * kCapacityBytesPerSecond);
+}
+
+TEST_F(RequestAdmissionTest, OverloadOfSmallFilesIsRefused) {
+  // Each file needs three of the five links.
+  constexpr uint64_t kLinkBytesPerSecond = 2'000'000;
+  options_.chunkservers_per_rack = 1;
+  options_.use_encryption = false;
+  options_.bandwidth.host_bandwidth = kLinkBytesPerSecond;
+  StartCluster(1);
+  load_.emplace(*cluster_, OpenLoopLoadOptions{.files_per_team = 1,
+                                               .file_bytes = kBlockBytes,
+                                               .request_bytes = kBlockBytes,
+                                               .read_fraction = 0,
+                                               .writes_whole_files = true});
+  ExpectLastingOverloadIsRefused(2.0 * kLinkBytesPerSecond * 5 / 3);
+}
 
 TEST_F(RequestAdmissionTest, LoadBelowTheCapacityIsNotRefusedAfterAnOverload) {
   StartLoad();
@@ -204,6 +267,31 @@ TEST_F(RequestAdmissionTest, ClientWithoutEarlyRefusalsWaitsBesideAnOverload) {
   const auto error_counts = StartTask(runtime, WaitForAll(runtime, std::move(loops)));
   load_->OfferLoad(5 * kCapacityBytesPerSecond, 8s);
   EXPECT_EQ(client.RunTask(error_counts.TakeValue()), std::vector({0, 0}));
+}
+
+TEST_F(RequestAdmissionTest, ClientThatDoesNotFailFastIsNotRefusedForItsOwnBacklog) {
+  StartLoad({.team_count = 1});
+  const ClientNode administrator = cluster_->StartClient("administrator");
+  ASSERT_OK_AND_ASSIGN(const AccessKey key,
+                       administrator.RunTask(administrator.core->CreateTeam("waiting")));
+  SimulatedProcess& process = GetWorld().AddHost("waiting-client", "clients").StartProcess();
+  auto& client = process.CreateComponent<ClientCore>(
+      process.GetRuntime(), ClientConfig{.masters = {cluster_->GetAddress(*cluster_->FindLeader())},
+                                         .access_key = key.access_key,
+                                         .secret_key = key.secret_key,
+                                         .encryption = false,
+                                         .fails_fast_on_overload = false});
+  const ClientNode node{&GetWorld(), &process, &client};
+  const std::string path = "/waiting/file";
+  ASSERT_OK(node.RunTask(client.WriteFile({.path = path}, Buffer::AllocateZeroed(kRequestBytes))));
+
+  std::vector<Promise<absl::StatusOr<uint64_t>>> appends;
+  for (int index = 0; index < 400; ++index) {
+    appends.push_back(StartTask(process.GetRuntime(),
+                                client.AppendRecord(path, Buffer::AllocateZeroed(kRequestBytes))));
+    GetWorld().RunFor(2ms);
+  }
+  for (const auto& append : appends) ASSERT_OK(*node.RunTask(append.TakeValue()));
 }
 
 TEST_F(RequestAdmissionTest, ClientWithoutEarlyRefusalsRetriesBeyondItsRetryBudget) {

@@ -36,6 +36,9 @@ constexpr double kMaxFirstCopySeconds = 1;
 // The part of the rate of clients that cache servers may fetch from a server with a replica.
 constexpr double kMaxFetchFraction = 0.5;
 
+// For this long, readers that were redirected do not return to the replica.
+constexpr Duration kRedirectLifetime = 3s;
+
 constexpr uint64_t kPoolBytes = 32 * kMiB;
 constexpr Duration kMaxQueueDelay = 3s;
 
@@ -71,7 +74,10 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
   }
   const bool is_redirected = accepts_redirect && (is_forced || ShouldRedirect(popularity));
   if (popularity.is_block_popular) popular_bytes_.AddAmount(now, static_cast<double>(read.length));
-  if (is_redirected) co_return MakeRedirectError();
+  if (is_redirected) {
+    redirect_time_ = now;
+    co_return MakeRedirectError();
+  }
   CO_ASSIGN_OR_RETURN(BlockCache::Result result, co_await ReadThroughCache(std::move(read)));
   if (context.principal.is_server) {
     // A later reply would use the link for a cache server that has turned to another replica.
@@ -80,6 +86,11 @@ Task<absl::StatusOr<BlockRange>> CacheService::ReadReplicaRange(BlockCache::Read
         (co_await fetch_pacer_.Acquire(result.range.data.size(), deadline)).status());
   }
   co_return std::move(result.range);
+}
+
+bool CacheService::IsRedirectingChunk(ChunkId chunk_id) const {
+  const TimePoint now = server_.runtime.GetTime();
+  return redirect_time_ > now - kRedirectLifetime && demand_.IsChunkPopular(now, chunk_id);
 }
 
 bool CacheService::ShouldRedirect(DemandTracker::Popularity popularity) const {

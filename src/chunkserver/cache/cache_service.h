@@ -28,6 +28,9 @@ class CacheService {
                                                     const RequestContext& context,
                                                     bool accepts_redirect);
 
+  // True if cache servers take over the reads of the chunk.
+  bool IsRedirectingChunk(ChunkId chunk_id) const;
+
   // Call after each update of the server's bandwidth estimate.
   void UpdateLimits(bool is_repair_active);
 
@@ -46,6 +49,7 @@ class CacheService {
   DecayingSum popular_bytes_;
   // The requests of ReadCache that were not redirected.
   DecayingSum admitted_bytes_;
+  TimePoint redirect_time_ = TimePoint::min();
   bool is_repair_active_ = false;
   // Paces ReadCache, so that it takes only what other traffic leaves.
   double cache_rate_;

@@ -28,8 +28,12 @@ DemandTracker::Popularity DemandTracker::RecordRead(TimePoint now, ChunkId chunk
                                                     uint64_t offset, uint64_t connection_id) {
   const bool is_block_popular = GetDemand(now, chunk_id, offset).AddReader(connection_id);
   if (is_block_popular) popular_chunks_[chunk_id] = now + kGenerationDuration;
+  return {is_block_popular, IsChunkPopular(now, chunk_id)};
+}
+
+bool DemandTracker::IsChunkPopular(TimePoint now, ChunkId chunk_id) const {
   const auto chunk = popular_chunks_.find(chunk_id);
-  return {is_block_popular, chunk != popular_chunks_.end() && now < chunk->second};
+  return chunk != popular_chunks_.end() && now < chunk->second;
 }
 
 DemandTracker::Demand& DemandTracker::GetDemand(TimePoint now, ChunkId chunk_id, uint64_t offset) {

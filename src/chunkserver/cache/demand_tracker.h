@@ -26,6 +26,8 @@ class DemandTracker {
 
   Popularity RecordRead(TimePoint now, ChunkId chunk_id, uint64_t offset, uint64_t connection_id);
 
+  bool IsChunkPopular(TimePoint now, ChunkId chunk_id) const;
+
   // The result is valid until the next call.
   DecayingSum& GetServedBytes(TimePoint now, ChunkId chunk_id, uint64_t offset) {
     return GetDemand(now, chunk_id, offset).served_bytes;

@@ -38,6 +38,8 @@ constexpr int kTimerDelaySampleCount = 8;
 constexpr Duration kMinCongestedWait = 100ms;
 constexpr Duration kCongestionDuration = 1s;
 constexpr double kMinBusyLinkFraction = 0.4;
+// A repair leaves the clients little more.
+constexpr double kMinSaturatedLinkFraction = 0.7;
 constexpr double kMinBusyUplinkUtilization = 0.8;
 
 // The bytes that take about as much CPU time as the handling of a request.
@@ -60,24 +62,39 @@ uint64_t GetFixedDiskCost(ServedDisk& disk) {
   return kFixedCost + static_cast<uint64_t>(seek_seconds * static_cast<double>(disk.bandwidth));
 }
 
-}  // namespace
-
-bool AdmissionService::ResourceState::TryAdmitRequest(TimePoint now, bool is_write,
-                                                      const RequestBacklog::Request& request,
-                                                      uint64_t bandwidth, Duration expected_wait) {
-  if (GetBacklog(is_write).TryAdmitRequest(
-          now, request,
-          {.bandwidth = static_cast<double>(std::max<uint64_t>(bandwidth, 1)),
-           .is_congested = now < congestion_end_time,
-           .has_long_queue = expected_wait >= kMinLongWait})) {
-    return true;
-  }
-  GetBacklog(!is_write).RecordOverload(now);
-  return false;
+bool IsLongRead(const proto::AdmitRequestRequest& request) {
+  return !request.is_write() && request.byte_count() > kMaxShortReadBytes;
 }
 
-AdmissionService::AdmissionService(ServerContext& server, RpcServer& rpc_server)
+// A read is pending on all of its replicas, but occupies only one.
+uint64_t CountSharingDisks(const proto::AdmitRequestRequest& request) {
+  if (request.is_write()) return 1;
+  return request.replica_count() == 0 ? kReplicaCount
+                                      : std::min<uint64_t>(request.replica_count(), kReplicaCount);
+}
+
+}  // namespace
+
+RequestBacklog& AdmissionService::ResourceState::GetBacklog(
+    const proto::AdmitRequestRequest& request) {
+  if (request.is_write()) return writes;
+  return IsLongRead(request) ? long_reads : reads;
+}
+
+bool AdmissionService::ResourceState::IsCongested(TimePoint now,
+                                                  const proto::AdmitRequestRequest& request) const {
+  return now < (IsLongRead(request) ? saturation_end_time : congestion_end_time);
+}
+
+void AdmissionService::ResourceState::RecordLoad(TimePoint now, bool is_busy, bool is_saturated) {
+  if (is_saturated) saturation_end_time = now + kCongestionDuration;
+  if (is_busy || is_saturated) congestion_end_time = now + kCongestionDuration;
+}
+
+AdmissionService::AdmissionService(ServerContext& server, const CacheService& cache_service,
+                                   RpcServer& rpc_server)
     : server_(server),
+      cache_service_(cache_service),
       server_state_{CreateServerBacklog(kServerReadOptions, server),
                     CreateServerBacklog(kServerWriteOptions, server)},
       link_sample_time_(server.runtime.GetTime()) {
@@ -96,8 +113,10 @@ AdmissionService::ResourceState& AdmissionService::GetDiskState(DiskId disk_id) 
 void AdmissionService::RecordTransfer(ServedDisk& disk, TeamId team_id, bool is_write,
                                       uint64_t byte_count, bool has_fixed_cost) {
   const auto record = [&](ResourceState& state, uint64_t fixed_cost) {
-    state.GetBacklog(is_write).RecordTransfer(server_.runtime.GetTime(), team_id,
-                                              byte_count + (has_fixed_cost ? fixed_cost : 0));
+    const TimePoint now = server_.runtime.GetTime();
+    const uint64_t cost = byte_count + (has_fixed_cost ? fixed_cost : 0);
+    (is_write ? state.writes : state.reads).RecordTransfer(now, team_id, cost);
+    if (!is_write) state.long_reads.RecordTransfer(now, team_id, cost);
   };
   record(GetDiskState(disk.id), GetFixedDiskCost(disk));
   if (server_.disks.size() > 1) record(server_state_, kFixedCost);
@@ -112,18 +131,36 @@ Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmissionService::Adm
   ResourceState& state = GetDiskState(disk->id);
   const TimePoint now = server_.runtime.GetTime();
   const Duration disk_wait = disk->device.GetQueue().GetScheduler().GetExpectedWait(now);
-  if (is_link_busy_ || disk_wait >= kMinCongestedWait) {
-    state.congestion_end_time = now + kCongestionDuration;
+  state.RecordLoad(now, is_link_busy_, is_link_saturated_ || disk_wait >= kMinCongestedWait);
+  Message<proto::AdmitRequestResponse> reply;
+  if (IsLongRead(header) && cache_service_.IsRedirectingChunk(header.chunk_id())) {
+    reply.header.set_has_spare_capacity(true);
+    co_return reply;
   }
   const uint64_t byte_count = header.byte_count() == 0
                                   ? kMaxFrameBytes
                                   : std::min(header.byte_count(), kMaxAtomicWriteBytes);
   const auto try_admit = [&](ResourceState& resource, uint64_t fixed_cost, uint64_t bandwidth,
                              Duration wait) {
-    // A read is pending on all of its replicas, but occupies only one.
-    const uint64_t cost = (byte_count + fixed_cost) / (header.is_write() ? 1 : kReplicaCount);
-    return resource.TryAdmitRequest(now, header.is_write(),
-                                    {context.team_id, header.request_id(), cost}, bandwidth, wait);
+    RequestBacklog& backlog = resource.GetBacklog(header);
+    const RequestBacklog::Conditions conditions{
+        .bandwidth = static_cast<double>(std::max<uint64_t>(bandwidth, 1)),
+        .is_congested = resource.IsCongested(now, header),
+        .has_long_queue = wait >= kMinLongWait};
+    if (header.is_repetition()) {
+      return !conditions.is_congested || backlog.IsDraining(now, conditions.bandwidth);
+    }
+    const uint64_t cost = (byte_count + fixed_cost) / CountSharingDisks(header);
+    if (backlog.TryAdmitRequest(now, {context.team_id, header.request_id(), cost}, conditions)) {
+      return true;
+    }
+    // The first refusal of a long read is no evidence of an overload.
+    if (!IsLongRead(header)) {
+      for (RequestBacklog* other : {&resource.reads, &resource.long_reads, &resource.writes}) {
+        other->RecordOverload(now);
+      }
+    }
+    return false;
   };
   const uint64_t link_bandwidth = server_.bandwidth_estimator.GetEstimate().available_rate;
   // The client also releases a request that was refused.
@@ -132,9 +169,8 @@ Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmissionService::Adm
       try_admit(server_state_, kFixedCost, link_bandwidth, /*wait=*/{});
   if (has_server_capacity && try_admit(state, GetFixedDiskCost(*disk),
                                        std::min(link_bandwidth, disk->bandwidth), disk_wait)) {
-    Message<proto::AdmitRequestResponse> reply;
-    reply.header.set_has_spare_capacity(
-        now >= std::max(state.congestion_end_time, server_state_.congestion_end_time));
+    reply.header.set_has_spare_capacity(!state.IsCongested(now, header) &&
+                                        !server_state_.IsCongested(now, header));
     co_return reply;
   }
   static prometheus::Counter& refusals = GetCounter(
@@ -153,9 +189,8 @@ Task<AdmissionService::EmptyResult> AdmissionService::ReleaseRequest(
   const proto::AdmitRequestRequest& released = request.header.request();
   if (const auto disk = disks_.find(released.disk_id()); disk != disks_.end()) {
     for (ResourceState* state : {&disk->second, &server_state_}) {
-      state->GetBacklog(released.is_write())
-          .ReleaseRequest(server_.runtime.GetTime(), context.team_id, released.request_id(),
-                          request.header.has_run());
+      state->GetBacklog(released).ReleaseRequest(server_.runtime.GetTime(), context.team_id,
+                                                 released.request_id(), request.header.has_run());
     }
   }
   co_return Message<google::protobuf::Empty>();
@@ -170,16 +205,17 @@ void AdmissionService::SampleUsage() {
                                          server_.client_writes.GetBytes()};
   const std::array<uint64_t, 2> previous_bytes = std::exchange(sampled_bytes_, bytes);
   const uint64_t byte_count = std::max(bytes[0] - previous_bytes[0], bytes[1] - previous_bytes[1]);
-  is_link_busy_ = static_cast<double>(byte_count) >= kMinBusyLinkFraction * capacity_bytes ||
-                  estimate.uplink_utilization >= kMinBusyUplinkUtilization;
+  is_link_busy_ = static_cast<double>(byte_count) >= kMinBusyLinkFraction * capacity_bytes;
+  is_link_saturated_ =
+      static_cast<double>(byte_count) >= kMinSaturatedLinkFraction * capacity_bytes ||
+      estimate.uplink_utilization >= kMinBusyUplinkUtilization;
 
   // The bound keeps one long pause, such as the start of the server, from counting.
   const Duration delay = std::min(interval - server_.options.settings.heartbeat_interval,
                                   kTimerDelaySampleCount / 2 * kMinCongestedTimerDelay);
   mean_sample_delay_ += (delay - mean_sample_delay_) / kTimerDelaySampleCount;
-  if (is_link_busy_ || mean_sample_delay_ >= kMinCongestedTimerDelay) {
-    server_state_.congestion_end_time = now + kCongestionDuration;
-  }
+  server_state_.RecordLoad(now, is_link_busy_,
+                           is_link_saturated_ || mean_sample_delay_ >= kMinCongestedTimerDelay);
 }
 
 }  // namespace rackfs

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 
+#include "chunkserver/cache/cache_service.h"
 #include "chunkserver/server_context.h"
 #include "chunkserver/service/request_backlog.h"
 #include "protocol/admission_methods.h"
@@ -16,7 +17,7 @@ namespace rackfs {
 // Thread ownership: belongs to the server's runtime. Lifetime: must outlive Runtime::Shutdown().
 class AdmissionService {
  public:
-  AdmissionService(ServerContext& server, RpcServer& rpc_server);
+  AdmissionService(ServerContext& server, const CacheService& cache_service, RpcServer& rpc_server);
 
   // Call after each update of the server's bandwidth estimate.
   void SampleUsage();
@@ -31,13 +32,19 @@ class AdmissionService {
 
   // The backlogs of one disk, or of the link and the processors that several disks share.
   struct ResourceState {
-    RequestBacklog& GetBacklog(bool is_write) { return is_write ? writes : reads; }
-    bool TryAdmitRequest(TimePoint now, bool is_write, const RequestBacklog::Request& request,
-                         uint64_t bandwidth, Duration expected_wait);
+    ResourceState(const RequestBacklog& read_backlog, RequestBacklog write_backlog)
+        : reads(read_backlog), long_reads(read_backlog), writes(std::move(write_backlog)) {}
+
+    RequestBacklog& GetBacklog(const proto::AdmitRequestRequest& request);
+    bool IsCongested(TimePoint now, const proto::AdmitRequestRequest& request) const;
+    void RecordLoad(TimePoint now, bool is_busy, bool is_saturated);
 
     RequestBacklog reads;
+    RequestBacklog long_reads;
     RequestBacklog writes;
+    // The resource was busy, or saturated, shortly before these times.
     TimePoint congestion_end_time = TimePoint::min();
+    TimePoint saturation_end_time = TimePoint::min();
   };
 
   ResourceState& GetDiskState(DiskId disk_id);
@@ -47,6 +54,7 @@ class AdmissionService {
                                    Message<proto::ReleaseRequestRequest> request);
 
   ServerContext& server_;
+  const CacheService& cache_service_;
   std::map<DiskId, ResourceState> disks_;
   ResourceState server_state_;
   // The recent mean by which the calls of SampleUsage() were late.
@@ -55,6 +63,7 @@ class AdmissionService {
   std::array<uint64_t, 2> sampled_bytes_{};
   TimePoint link_sample_time_;
   bool is_link_busy_ = false;
+  bool is_link_saturated_ = false;
 };
 
 }  // namespace rackfs

@@ -6,6 +6,7 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kExpiryCheckInterval = 100ms;
+constexpr Duration kArrivalWindow = 300ms;
 
 // These bound the bandwidth that a refusing backlog assumes.
 constexpr double kMaxThroughputFactor = 1.25;
@@ -22,6 +23,9 @@ bool RequestBacklog::TryAdmitRequest(TimePoint now, const Request& request,
   Team& team = teams_[request.team_id];
   recent_arrivals_.AddAmount(now, cost);
   team.recent_arrivals.AddAmount(now, cost);
+  ExpireArrivals(now);
+  latest_arrivals_.emplace_back(now, request.cost);
+  latest_arrival_cost_ += request.cost;
   if (!conditions.is_congested) {
     excess_start_time_ = now;
   } else if (const double threshold = UpdateThreshold(now, team, request, conditions);
@@ -43,6 +47,12 @@ bool RequestBacklog::TryAdmitRequest(TimePoint now, const Request& request,
     pending_squared_cost_ += Square(request.cost);
   }
   return true;
+}
+
+bool RequestBacklog::IsDraining(TimePoint now, double bandwidth) {
+  ExpireArrivals(now);
+  return static_cast<double>(latest_arrival_cost_) <
+         EstimateCapacity(now, bandwidth) * ToSeconds(kArrivalWindow);
 }
 
 void RequestBacklog::RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost) {
@@ -69,12 +79,14 @@ double RequestBacklog::GetThroughput(TimePoint now) const {
   return std::max(recent_completions_.GetValue(now), recent_transfers_.GetValue(now));
 }
 
+// The other kind of request, and seeks, leave only a part of the bandwidth.
+double RequestBacklog::EstimateCapacity(TimePoint now, double bandwidth) const {
+  return std::clamp(kMaxThroughputFactor * GetThroughput(now), kMinBandwidthFraction * bandwidth,
+                    bandwidth);
+}
+
 double RequestBacklog::ComputeLimit(TimePoint now, const Request& request, double bandwidth) const {
-  if (IsRefusing(now)) {
-    // The other kind of request, and seeks, leave only a part of the bandwidth.
-    bandwidth = std::clamp(kMaxThroughputFactor * GetThroughput(now),
-                           kMinBandwidthFraction * bandwidth, bandwidth);
-  }
+  if (IsRefusing(now)) bandwidth = EstimateCapacity(now, bandwidth);
   // Weighted by cost, so that one large request among small ones does not exceed the base.
   const double mean_cost = (pending_squared_cost_ + Square(request.cost)) /
                            static_cast<double>(pending_cost_ + request.cost);
@@ -129,6 +141,13 @@ void RequestBacklog::SubtractCost(Team& team, uint64_t cost) {
   team.pending_cost -= cost;
   pending_cost_ -= cost;
   pending_squared_cost_ = pending_cost_ == 0 ? 0 : pending_squared_cost_ - Square(cost);
+}
+
+void RequestBacklog::ExpireArrivals(TimePoint now) {
+  while (!latest_arrivals_.empty() && latest_arrivals_.front().first + kArrivalWindow <= now) {
+    latest_arrival_cost_ -= latest_arrivals_.front().second;
+    latest_arrivals_.pop_front();
+  }
 }
 
 void RequestBacklog::ExpireRequests(TimePoint now) {

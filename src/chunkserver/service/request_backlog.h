@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -75,6 +77,10 @@ class RequestBacklog {
   // Returns false if the request is refused.
   bool TryAdmitRequest(TimePoint now, const Request& request, const Conditions& conditions);
 
+  // True if the requests that have just arrived cost less than the resource serves meanwhile, so
+  // that a backlog is that of a burst which has ended.
+  bool IsDraining(TimePoint now, double bandwidth);
+
   // Call when the disk has refused a request of another kind.
   void RecordOverload(TimePoint now) { overload_time_ = now; }
 
@@ -105,6 +111,8 @@ class RequestBacklog {
 
   bool IsRefusing(TimePoint now) const;
   double GetThroughput(TimePoint now) const;
+  // Returns the part of `bandwidth` that these requests get under load.
+  double EstimateCapacity(TimePoint now, double bandwidth) const;
   double ComputeLimit(TimePoint now, const Request& request, double bandwidth) const;
   // Returns the backlog above which a request is refused, and updates `excess_start_time_`.
   double UpdateThreshold(TimePoint now, const Team& team, const Request& request,
@@ -114,11 +122,15 @@ class RequestBacklog {
   uint64_t ComputeCompetingCost(const Team& team, const Request& request) const;
   void SubtractCost(Team& team, uint64_t cost);
   void ExpireRequests(TimePoint now);
+  void ExpireArrivals(TimePoint now);
 
   const Options options_;
   // Only teams that have pending requests or recent traffic.
   std::map<TeamId, Team> teams_;
   DecayingSum recent_arrivals_;
+  // The times and costs of the latest requests. A decaying sum would remember a burst for seconds.
+  std::deque<std::pair<TimePoint, uint64_t>> latest_arrivals_;
+  uint64_t latest_arrival_cost_ = 0;
   DecayingSum recent_completions_;
   DecayingSum recent_transfers_;
   uint64_t pending_cost_ = 0;

@@ -3,7 +3,6 @@
 #include <future>
 #include <random>
 
-#include "client/administration.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -56,8 +55,6 @@ absl::Status ArchiveDataset::CreateTeam(size_t team_index) {
   config.secret_key = key->secret_key;
   for (size_t index = 0; index * (team_index + 1) < kClientsOfBusiestTeam; ++index) {
     ASSIGN_OR_RETURN(team.clients.emplace_back(), Client::Create(config));
-    // After a stall, the workers that resume together can exceed the limit of a client's backlog.
-    if (!config.fails_fast_on_overload) RETURN_IF_ERROR(DisableEarlyRefusals(*team.clients.back()));
   }
   return absl::OkStatus();
 }

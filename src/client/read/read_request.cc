@@ -1,6 +1,8 @@
 #include "client/read/read_request.h"
 
+#include <algorithm>
 #include <array>
+#include <utility>
 
 #include "client/read/file_stream_reader.h"
 
@@ -11,6 +13,17 @@ constexpr uint64_t kMaxRequestBytes = kMaxAtomicWriteBytes;
 // The window of a stream shrinks to one piece beside a queue, and each piece waits for all of it.
 // Under overload admission bounds that queue, so a request waits for it at most this many times.
 constexpr uint64_t kMaxOverloadRoundCount = 3;
+
+// Decoders are always marked as suspect, although the first serves a chunk without a good replica.
+google::protobuf::RepeatedPtrField<proto::ReplicaLocation> ListServingLocations(
+    const proto::LocatedExtent& extent) {
+  auto locations = extent.replicas();
+  if (extent.decoder_count() > 0 && std::cmp_less_equal(extent.decoder_count(), locations.size()) &&
+      std::ranges::all_of(locations, &proto::ReplicaLocation::is_suspect)) {
+    locations[locations.size() - static_cast<int>(extent.decoder_count())].set_is_suspect(false);
+  }
+  return locations;
+}
 
 }  // namespace
 
@@ -26,7 +39,8 @@ Task<absl::StatusOr<std::shared_ptr<StreamReader>>> StartReadRequest(
   std::array<RequestAdmitter::Ticket, 2> tickets = {admitter.StartOperation(start_time)};
   if (admitter.NeedsAdmission(length)) {
     CO_ASSIGN_OR_RETURN(tickets[1],
-                        co_await admitter.AdmitRequest(extent->replicas(), length, start_time));
+                        co_await admitter.AdmitRequest(ListServingLocations(*extent), length,
+                                                       start_time, extent->extent().chunk_id()));
   }
   const bool is_overloaded = tickets[1] && admitter.HasRecentRefusal(context.runtime.GetTime());
   co_return CreateStreamReader(context, std::move(extents), range,

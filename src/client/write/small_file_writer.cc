@@ -1,6 +1,7 @@
 #include "client/write/small_file_writer.h"
 
 #include "client/proto_conversion.h"
+#include "client/write/write_admission.h"
 
 namespace rackfs {
 namespace {
@@ -24,6 +25,7 @@ Task<absl::StatusOr<FileInfo>> SmallFileWriter::WriteFile(PublishOptions target,
 
 Task<absl::StatusOr<FileInfo>> SmallFileWriter::CommitData(proto::Commit commit, Buffer data,
                                                            std::stop_token stop_token) {
+  const RequestAdmitter::Ticket operation = context_.write_admitter.StartOperation();
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await context_.memory.writes.AcquireBytes(
                                                           data.size(), /*is_continuation=*/false));
   const Promise<absl::StatusOr<proto::MutationResponse>> promise(context_.runtime);
@@ -46,9 +48,15 @@ Task<> SmallFileWriter::WriteNextBatch() {
   parts.reserve(batch.size());
   for (const File& file : batch) parts.push_back(file.data);
   const Buffer frame = Buffer::Concatenate(parts);
+  absl::StatusOr<RequestAdmitter::Ticket> admission = co_await AdmitWrite(context_, frame.size());
+  if (!admission.ok()) {
+    for (const File& file : batch) file.response.SetValue(admission.status());
+    co_return;
+  }
   const auto pipeline = std::make_shared<WritePipeline>(context_);
   pipeline->AddData(frame);
   co_await pipeline->WaitUntilDurable(frame.size(), kNoDeadline);
+  admission->reset();
   slot.reset();
 
   TaskGroup commits(runtime);

@@ -110,11 +110,12 @@ std::vector<RequestOutcome> OpenLoopLoad::TakeOutcomes() {
 ArrivalSchedule OpenLoopLoad::CreateSchedule(double bytes_per_second) {
   const uint64_t ratio = GetSmallRequestRatio(options_);
   const double mean_bytes = (ratio == 0 ? 1.0 : 2.0) * options_.request_bytes / (ratio + 1);
-  return ArrivalSchedule({.seed = world_.GetRandom().GetBits(),
-                          .team_count = options_.team_count,
-                          .files_per_team = options_.files_per_team,
-                          .arrivals_per_second = bytes_per_second / mean_bytes,
-                          .read_fraction = options_.read_fraction});
+  return ArrivalSchedule(
+      {.seed = world_.GetRandom().GetBits(),
+       .team_count = options_.team_count,
+       .files_per_team = options_.files_per_team,
+       .arrivals_per_second = bytes_per_second / mean_bytes / options_.requests_per_arrival,
+       .read_fraction = options_.read_fraction});
 }
 
 void OpenLoopLoad::RunSchedule(double bytes_per_second, Duration duration,
@@ -137,8 +138,10 @@ void OpenLoopLoad::StartRequest(const Arrival& arrival) {
   const uint64_t ratio = GetSmallRequestRatio(options_);
   const bool is_small = ratio > 0 && world_.GetRandom().GetBits() % (ratio + 1) > 0;
   const uint64_t byte_count = is_small ? options_.small_request_bytes : options_.request_bytes;
-  pending_bytes_ += byte_count;
-  client.process->GetRuntime().Spawn(RunRequest(*client.core, arrival, byte_count));
+  for (size_t index = 0; index < options_.requests_per_arrival; ++index) {
+    pending_bytes_ += byte_count;
+    client.process->GetRuntime().Spawn(RunRequest(*client.core, arrival, byte_count));
+  }
 }
 
 Task<> OpenLoopLoad::RunRequest(ClientCore& client, Arrival arrival, uint64_t byte_count) {
@@ -154,6 +157,9 @@ Task<> OpenLoopLoad::RunRequest(ClientCore& client, Arrival arrival, uint64_t by
     outcome.status = (co_await client.ReadFile(std::move(path), range)).status();
   } else if (arrival.is_read) {
     outcome.status = co_await ReadRange(client, std::move(path), range);
+  } else if (options_.writes_whole_files) {
+    outcome.status =
+        (co_await client.WriteFile({.path = std::move(path), .overwrite = true}, data)).status();
   } else if (options_.uses_range_calls) {
     outcome.status = (co_await client.WriteAt(std::move(path), range.offset, data)).status();
   } else {

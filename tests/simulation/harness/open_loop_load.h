@@ -23,6 +23,10 @@ struct OpenLoopLoadOptions {
   double read_fraction = kArchiveReadFraction;
   // Selects ReadFile() and WriteAt(), as in `rackfs bench overload`.
   bool uses_range_calls = false;
+  // Selects WriteFile() for the writes, which then replace the files.
+  bool writes_whole_files = false;
+  // The requests that a client starts at once.
+  size_t requests_per_arrival = 1;
   // Puts the hosts outside the racks of the servers.
   bool has_remote_hosts = false;
 };
