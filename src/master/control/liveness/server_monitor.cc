@@ -100,10 +100,14 @@ Task<> ServerMonitor::RefreshContinuously() {
         co_await change_.Wait(next_time);
         continue;
       }
-      RefreshServer(changed_servers_.extract(changed_servers_.begin()).value());
-      co_await PaceRefresh(count++);
+      co_await RefreshChangedServer(count++);
     }
   }
+}
+
+Task<bool> ServerMonitor::RefreshChangedServer(size_t refreshed_count) {
+  RefreshServer(changed_servers_.extract(changed_servers_.begin()).value());
+  return PaceRefresh(refreshed_count);
 }
 
 Task<> ServerMonitor::RefreshAllServers() {
@@ -118,6 +122,11 @@ Task<> ServerMonitor::RefreshAllServers() {
   }
   size_t count = 0;
   for (ServerIndex index = 0; index < context_.GetServers().GetServerCount(); ++index) {
+    // After a mass restart this pass takes seconds, for which a registered or reconciled server
+    // would stay unwritable.
+    while (is_ready_ && !changed_servers_.empty()) {
+      if (!co_await RefreshChangedServer(++count)) co_return;
+    }
     if (!NeedsRefresh(index)) continue;
     RefreshServer(index);
     if (!co_await PaceRefresh(++count)) co_return;

@@ -86,6 +86,8 @@ class ServerMonitor {
 
   Task<> RefreshContinuously();
   Task<> RefreshAllServers();
+  // Takes one server from `changed_servers_`, and returns like PaceRefresh().
+  Task<bool> RefreshChangedServer(size_t refreshed_count);
   void ProbeNextServer();
   // Fetches the registration, whose result counts like that of any request.
   void ProbeServer(Server& server);
