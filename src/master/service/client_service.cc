@@ -387,6 +387,7 @@ absl::Status ClientService::AnswerQuery(const Principal& principal,
       response.add_master_addresses(master.member.address);
     }
   }
+  if (request.has_get_capacity()) response.set_has_chunk_shortage(HasChunkShortage(principal));
   RETURN_IF_ERROR(CompleteQueryResponse(request, response));
   // A lookup with details is for a report, and no read follows it.
   if (!request.lookup_extents().include_replica_details()) {
@@ -410,6 +411,16 @@ absl::Status ClientService::ChoosePlacements(proto::AllocateChunks& request) {
   request.clear_rack();
   locator_.AddLimits(request);
   return absl::OkStatus();
+}
+
+bool ClientService::HasChunkShortage(const Principal& principal) const {
+  proto::MutationRequest request;
+  proto::AllocateChunks& allocation = *request.mutable_allocate_chunks();
+  locator_.AddLimits(allocation);
+  allocation.add_placements();
+  allocation.add_placements();
+  const TeamId caller = principal.is_server ? kAdministratorTeamId : principal.team_id;
+  return !log_.GetState().LimitAllocation(caller, request).ok() || allocation.placements_size() < 2;
 }
 
 absl::Status ClientService::CompleteQueryResponse(const proto::QueryRequest& request,

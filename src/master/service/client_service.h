@@ -61,6 +61,8 @@ class ClientService {
   absl::Status AnswerQuery(const Principal& principal, const proto::QueryRequest& request,
                            proto::QueryResponse& response, uint64_t& read_bytes);
   absl::Status ChoosePlacements(proto::AllocateChunks& request);
+  // Returns true if the quota would refuse or shorten an allocation of two chunks.
+  bool HasChunkShortage(const Principal& principal) const;
   absl::Status CompleteQueryResponse(const proto::QueryRequest& request,
                                      proto::QueryResponse& response);
   void AddSecret(proto::AccessKey& key) const;
