@@ -12,5 +12,16 @@
 
 **Cost.** Such files get an extent for about each second of writes.
 
-**Remains.** The allowance is still the team's and the limit each mount's, so about eight mounts with over a hundred such files each can reach it, and so can fewer with bursts of 1 MiB to hundreds of files. The masters do not tell
-a client whether a refusal is only due to open chunks, so it cannot wait for those of other clients.
+## Several mounts of a team
+
+The allowance is the team's and that limit each mount's, so about eight mounts with over a hundred such files each kept all chunks, and another writer got `EDQUOT` at its timeout.
+A mount that keeps its chunks allocates none, so no refusal reached it.
+
+**Fix.** While it writes several files, a mount asks the leader every 5 s whether the team gets only one chunk at a time, which begins at a quarter of its limit. It then ends every run for 10 minutes.
+The write-back visits the files in 50 groups, spread over the second, because files that are committed together each need a chunk.
+
+**Not chosen.** A lower limit for each mount only moves the number of mounts, and fragments the files of teams that have chunks to spare.
+
+**Test.** `test_mounts_of_a_team_share_its_open_chunks`, which got `EDQUOT` before.
+
+**Cost.** One query every 5 s, and 50 wakeups a second. The other writer can wait for about 25 s, until the pool has released the chunks. Masters of 0.4.0 report no shortage, and writers of the library keep their chunks.

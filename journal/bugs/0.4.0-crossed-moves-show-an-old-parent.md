@@ -15,4 +15,7 @@ The mount's own rename of a directory with a second node waits for up to 10 s in
 
 **Test.** `test_late_probe_shows_no_old_parent` delays each probe with `strace`. Three of its four cases failed before.
 
+**The same mistake.** On a mount to which no path leads, the revocation failed at once, the mount confirmed, and `..` led to the old parent for good. The revocation is now repeated until it succeeds or the kernel
+forgets the directory, so the delegation stays expired and the fence stays (`test_unreachable_mount_shows_no_old_parent`).
+
 **Cost.** On an overloaded machine, the other client's rename can wait for the expiry, 1.8 s, instead of 1.1 s.

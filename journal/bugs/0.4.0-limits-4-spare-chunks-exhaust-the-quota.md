@@ -16,4 +16,4 @@
 
 **Tests.** `ChunkQuotaTest`. In one run of the original script on a busy machine, none of 21,301 appends failed. That team was at its limit even before the fault, because slow appends take a second chunk, and the longest append took 9.2 s.
 
-**Remains.** The chunks that open writers keep are still limited for each client and not for the team, so about eight mounts with over a hundred slowly written files each can still reach the limit. The masters would have to tell such clients to give them up.
+**Remains.** The chunks that open writers keep are still limited for each client and not for the team, and only [mounts](0.4.0-clients-2-open-files-exhaust-the-quota.md#several-mounts-of-a-team) give them up during a shortage.

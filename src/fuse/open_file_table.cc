@@ -7,6 +7,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/chunk_shortage_check.h"
+
 namespace rackfs {
 namespace {
 
@@ -57,6 +59,9 @@ std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
     reference.allows_deleted = true;
     files_[file_id].file = std::make_shared<SharedFile>(client_, reference, std::move(delegation),
                                                         sizes_, write_budget_);
+    files_[file_id].group_index = next_group_index_;
+    write_back_groups_[next_group_index_].file_ids.insert(file_id);
+    next_group_index_ = (next_group_index_ + 1) % kWriteBackGroupCount;
   }
   Entry& entry = files_[file_id];
   ++entry.descriptor_count;
@@ -68,7 +73,10 @@ std::shared_ptr<SharedFile> OpenFileTable::AddDescriptor(
 void OpenFileTable::CloseFile(uint64_t file_id, uint64_t node_id) {
   const MutexLock lock(mutex_);
   sizes_.RemoveDescriptor(file_id, node_id);
-  if (--files_[file_id].descriptor_count == 0) files_.erase(file_id);
+  Entry& entry = files_[file_id];
+  if (--entry.descriptor_count > 0) return;
+  write_back_groups_[entry.group_index].file_ids.erase(file_id);
+  files_.erase(file_id);
 }
 
 std::shared_ptr<SharedFile> OpenFileTable::FindFile(uint64_t file_id) {
@@ -178,19 +186,34 @@ void OpenFileTable::RunExpiryChecks() {
 }
 
 void OpenFileTable::RunWriteBack() {
-  while (tasks_.Sleep(kWriteBackInterval)) {
+  constexpr Duration kTurnInterval = kWriteBackInterval / kWriteBackGroupCount;
+  ChunkShortageCheck shortage_check(client_);
+  TimePoint turn_time = TimePoint::clock::now() + kWriteBackInterval;
+  for (size_t index = 0; tasks_.Sleep(turn_time - TimePoint::clock::now());
+       index = (index + 1) % kWriteBackGroupCount) {
+    // After a stop of the process, each group has one turn at once.
+    turn_time = std::max(turn_time, TimePoint::clock::now() - kWriteBackInterval) + kTurnInterval;
     const MutexLock lock(mutex_);
-    written_file_count_ = 0;
-    for (const auto& [file_id, entry] : files_) {
-      if (!entry.file->writes.MayHaveRuns()) continue;
-      ++written_file_count_;
-      if (entry.file->has_write_back.exchange(true)) continue;
-      write_back_queue_.push_back(entry.file);
-      if (write_back_worker_count_ == kMaxWorkerCount) continue;
-      ++write_back_worker_count_;
-      tasks_.StartTask([this] { RunWriteBackWorker(); });
-    }
+    StartWriteBack(write_back_groups_[index]);
+    // A run keeps an open chunk, which is charged to the team. Ended runs need one for each worker.
+    ends_all_runs_ = written_file_count_ > kMaxWorkerCount ||
+                     (written_file_count_ > 1 && shortage_check.HasShortage());
   }
+}
+
+void OpenFileTable::StartWriteBack(WriteBackGroup& group) {
+  written_file_count_ -= std::exchange(group.written_file_count, 0);
+  for (const uint64_t file_id : group.file_ids) {
+    const std::shared_ptr<SharedFile>& file = files_.at(file_id).file;
+    if (!file->writes.MayHaveRuns()) continue;
+    ++group.written_file_count;
+    if (file->has_write_back.exchange(true)) continue;
+    write_back_queue_.push_back(file);
+    if (write_back_worker_count_ == kMaxWorkerCount) continue;
+    ++write_back_worker_count_;
+    tasks_.StartTask([this] { RunWriteBackWorker(); });
+  }
+  written_file_count_ += group.written_file_count;
 }
 
 void OpenFileTable::RunWriteBackWorker() {
@@ -198,8 +221,7 @@ void OpenFileTable::RunWriteBackWorker() {
   while (!write_back_queue_.empty() && !tasks_.IsStopping()) {
     const std::shared_ptr<SharedFile> file = std::move(write_back_queue_.front());
     write_back_queue_.pop_front();
-    // A run keeps an open chunk, which is charged to the team. Ended runs need one for each worker.
-    const bool ends_all_runs = written_file_count_ > kMaxWorkerCount;
+    const bool ends_all_runs = ends_all_runs_;
     lock.unlock();
     file->writes.WriteBack(ends_all_runs);
     file->has_write_back = false;

@@ -2,11 +2,13 @@
 
 #include <fuse_lowlevel.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -91,9 +93,19 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   absl::Status CloseAll();
 
  private:
+  // Files that are written back at the same time each need a chunk, so they take turns.
+  static constexpr size_t kWriteBackGroupCount = 50;
+
   struct Entry {
     std::shared_ptr<SharedFile> file;
     size_t descriptor_count = 0;
+    size_t group_index = 0;
+  };
+
+  struct WriteBackGroup {
+    std::set<uint64_t> file_ids;
+    // The files that had runs at the last turn of the group.
+    size_t written_file_count = 0;
   };
 
   // Returns null if the file is not open and `delegation` is null.
@@ -105,6 +117,7 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   // Keeps the kernel from answering alone for the files whose delegations have expired.
   void RunExpiryChecks();
   void RunWriteBack();
+  void StartWriteBack(WriteBackGroup& group) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RunWriteBackWorker();
 
   Client& client_;
@@ -118,8 +131,11 @@ class OpenFileTable : public std::enable_shared_from_this<OpenFileTable> {
   Mutex mutex_;
   std::unordered_map<uint64_t, Entry> files_ ABSL_GUARDED_BY(mutex_);
   std::deque<std::shared_ptr<SharedFile>> write_back_queue_ ABSL_GUARDED_BY(mutex_);
-  // The files that had runs at the last periodic check.
+  std::array<WriteBackGroup, kWriteBackGroupCount> write_back_groups_ ABSL_GUARDED_BY(mutex_);
+  size_t next_group_index_ ABSL_GUARDED_BY(mutex_) = 0;
+  // The sum for all groups.
   size_t written_file_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool ends_all_runs_ ABSL_GUARDED_BY(mutex_) = false;
   size_t write_back_worker_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 

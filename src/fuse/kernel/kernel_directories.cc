@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 #include <set>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,7 @@ constexpr Duration kMinLookupTimeout = 100ms;
 constexpr Duration kLookupPollInterval = 2ms;
 // Ends the wait of a rename for a lookup that needs its locks. Load alone must not reach it.
 constexpr Duration kOwnRevocationTimeout = 10s;
+constexpr Duration kRevocationRetryDelay = 100ms;
 // Covers the time that a thread needs to apply a reply.
 constexpr Duration kMoveRecordLifetime = 5s;
 
@@ -77,8 +79,16 @@ void KernelDirectories::RetireNode(uint64_t node_id, NodeTable::State state, Tim
     // getcwd() does not check the ancestors.
     if (retired_ids.contains(id) && node->may_be_current_directory) UnlinkDentry(*node, deadline);
     if (id != node_id || state != NodeTable::State::kRevoked) continue;
-    LookUpPath(KernelProbe::GetNodePath(id), *node, GetDentryPath(id), revocation_deadline)
-        .IgnoreError();
+    RevokeInode(*node, revocation_deadline);
+  }
+}
+
+void KernelDirectories::RevokeInode(const NodeTable::Node& node, TimePoint deadline) {
+  const std::string path = KernelProbe::GetNodePath(node.node_id);
+  while (!LookUpPath(path, node, GetDentryPath(node.node_id), deadline).ok() &&
+         !probe_.IsMountReachable() && deadline == kNoDeadline && !is_cancelled_ &&
+         nodes_.FindNode(node.node_id)) {
+    std::this_thread::sleep_for(kRevocationRetryDelay);
   }
 }
 

@@ -64,6 +64,8 @@ class KernelDirectories {
   // Returns the path of the node's dentry from the root of the mount.
   std::string GetDentryPath(uint64_t node_id) const;
   void UnlinkDentry(const NodeTable::Node& node, TimePoint deadline);
+  // With kNoDeadline, also waits while no path leads to the mount.
+  void RevokeInode(const NodeTable::Node& node, TimePoint deadline);
 
   // Looks up `path` on behalf of `node`, whose dentry is at `dentry_path`. Returns DeadlineExceeded
   // if the lookup is still pending at `deadline`, or when the kernel has forgotten the node.

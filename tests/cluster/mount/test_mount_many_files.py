@@ -5,9 +5,10 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from local_cluster import MIB, CommandLine, generate_bytes
+from local_cluster import MIB, CommandLine, generate_bytes, wait_until
 from mounts import open_descriptor, run_mount
 from test_mount_expiry import CLUSTER_OPTIONS
+from test_mount_races import repeat_call
 from test_mount_write_offsets import pause_processes
 
 
@@ -50,3 +51,29 @@ def test_small_writes_do_not_keep_a_chunk_for_each_file(memory_cluster, tmp_path
                     os.write(descriptor, b"line\n")
                 time.sleep(0.25)
         assert all(path.read_bytes() == round_count * b"line\n" for path in mount.iterdir())
+
+
+def test_mounts_of_a_team_share_its_open_chunks(memory_cluster, tmp_path):
+    """The first mount alone could keep all 72 open chunks of the team, for as long as it writes."""
+    file_count = 72
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS, settings={"quota.overhead_allowance": "16GiB"})
+    memory_cluster.run_command("team", "add", "lab", "--client-config", tmp_path / "lab.toml")
+    memory_cluster.run_command("team", "quota", "lab", "--bytes", "1GiB")
+    client = CommandLine(tmp_path / "lab.toml")
+
+    def write_lines():
+        for descriptor in descriptors:
+            os.write(descriptor, b"line\n")
+        time.sleep(0.25)
+
+    def count_stored_files():
+        return sum(path.stat().st_size > 0 for path in second.iterdir())
+
+    with (run_mount(client, tmp_path / "first", "--path=/lab") as first,
+          run_mount(client, tmp_path / "second", "--path=/lab", "--timeout=50s") as second,
+          contextlib.ExitStack() as stack):
+        descriptors = create_files(stack, first, file_count)
+        with repeat_call(write_lines):
+            wait_until(lambda: count_stored_files() == file_count)
+            (second / "other").write_bytes(b"content")
+    assert memory_cluster.read_file("/lab/other") == b"content"

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from local_cluster import wait_until
 from mounts import (create_unprivileged_client, open_descriptor, pause_process, run_mount_process,
                     run_program)
 from test_mount_coherence import append_bytes
+from test_mount_directories import get_parent_inode_number
 from test_mount_expiry import get_cached_size, has_extended_size
 from test_mount_write_offsets import pause_processes
 
@@ -81,3 +83,16 @@ def test_unreachable_mount_shows_its_write_under_another_name(shared_cluster, di
         (mount / "old").rename(mount / "new")
         append_bytes(root / "new", b"second")
         assert io_uring.read_range(descriptor, 100, 6) == b"second"
+
+
+def test_unreachable_mount_shows_no_old_parent(shared_cluster, directory, mount, tmp_path):
+    (mount / "old/work").mkdir(parents=True)
+    (mount / "new").mkdir()
+    with (run_unreachable_mount(shared_cluster, tmp_path / "hidden", directory) as root,
+          open_descriptor(root / "old/work", os.O_PATH) as descriptor):
+        (mount / "old/work").rename(mount / "new/work")
+        expected = None, (mount / "new").stat().st_ino
+        assert get_parent_inode_number(descriptor) in expected
+        # This outlasts the fence that follows a correction.
+        time.sleep(2)
+        assert get_parent_inode_number(descriptor) in expected
