@@ -209,11 +209,15 @@ void ChunkRebuilder::StartTask(const Candidate& candidate, RepairTask task,
     attempts.destinations.erase(attempts.destinations.begin());
   attempts.destinations.push_back(task.destination.value());
   ++running_count_;
+  running_bytes_ += task.byte_count;
+  running_rate_ += bytes_per_second;
   term_.GetStripeSpreads().RecordCopy(candidate.chunk_id, task.destination.value());
   tasks_.Spawn(RunTask(candidate, std::move(task)));
 }
 
 Task<> ChunkRebuilder::RunTask(Candidate candidate, RepairTask task) {
+  const uint64_t byte_count = task.byte_count;
+  const uint64_t bytes_per_second = task.bytes_per_second;
   if (context_.IsActive() && NeedsRebuild(candidate)) {
     spdlog::log(candidate.is_urgent ? spdlog::level::warn : spdlog::level::debug,
                 "decoding a chunk that has no intact replica: chunk_id={:016x}",
@@ -228,6 +232,8 @@ Task<> ChunkRebuilder::RunTask(Candidate candidate, RepairTask task) {
   ++attempts.count;
   attempts.next_time = context_.GetTime() + attempts.delays.AdvanceDelay(kMinBackoff, kMaxBackoff);
   --running_count_;
+  running_bytes_ -= byte_count;
+  running_rate_ -= bytes_per_second;
   task_end_.NotifyOne();
 }
 
@@ -258,10 +264,11 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
     if (std::ranges::none_of(stripes, try_stripe)) return std::nullopt;
   }
   const DiskList holders = select_sources(chunk_id);
-  const std::optional<DiskIndex> destination = ChooseDestination(candidate, holders, attempts);
+  const size_t input_count = stripe->GetDataChunkIds().size();
+  const std::optional<DiskIndex> destination =
+      ChooseDestination(candidate, holders, attempts, input_count);
   if (!destination) return std::nullopt;
   if (stripe->IsCold() && attempt_count == 0) RemoveSpareSources(*layout, chunk_id);
-  const size_t input_count = stripe->GetDataChunkIds().size();
   // Some block may be undecodable. One replica stores all others, and later attempts update it.
   const bool has_partial_replica = std::ranges::any_of(holders, [&](DiskIndex disk) {
     return context_.GetChunks().FindReplica(chunk_id, disk) == ReplicaState::kDamaged &&
@@ -355,7 +362,8 @@ DiskList ChunkRebuilder::ListDestinations(const Candidate& candidate,
 
 std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& candidate,
                                                            const DiskList& holders,
-                                                           const Attempts& attempts) const {
+                                                           const Attempts& attempts,
+                                                           size_t input_count) const {
   const ChunkId chunk_id = candidate.chunk_id;
   DiskList destinations = ListDestinations(candidate, holders);
   if (destinations.empty()) return std::nullopt;
@@ -388,15 +396,46 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& cand
     destinations.erase(crowding_disks.begin(), crowding_disks.end());
     if (destinations.empty()) return std::nullopt;
   }
+  const DiskList slow_disks = ListSlowDestinations(chunk_id, destinations, input_count);
+  const auto is_slow = [&](DiskIndex disk) { return std::ranges::count(slow_disks, disk) > 0; };
+  const bool prefers_crowding =
+      candidate.may_crowd_rack ||
+      (!slow_disks.empty() && std::ranges::all_of(destinations, [&](DiskIndex disk) {
+        return is_slow(disk) || std::ranges::count(conflicts, disk) > 0;
+      }));
   return std::ranges::max(destinations, {}, [&](DiskIndex disk) {
     // Repair in place preserves the copyset, and reuses the intact blocks.
     const bool is_holder = std::ranges::count(holders, disk) > 0;
     const bool has_spread = std::ranges::count(conflicts, disk) == 0 || (is_holder && !is_cold);
-    const bool may_crowd_rack = candidate.may_crowd_rack && is_cold &&
-                                occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1};
+    const bool may_crowd_rack =
+        prefers_crowding && is_cold && occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1};
     return std::tuple(has_spread || may_crowd_rack, has_spread && is_holder, -rate_failures(disk),
+                      !is_slow(disk),
                       GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));
   });
+}
+
+DiskList ChunkRebuilder::ListSlowDestinations(ChunkId chunk_id, const DiskList& destinations,
+                                              size_t input_count) const {
+  const auto get_rate = [&](DiskIndex disk) {
+    ResourceList resources = term_.GetBudget().ListIncomingResources(disk);
+    // The disk stores one member, and the links carry all inputs.
+    resources.front().weight_divisor = input_count;
+    return GetRebuildFraction() * GetMinCapacity(resources);
+  };
+  double required_rate = kMinRateFraction * get_rate(std::ranges::max(destinations, {}, get_rate));
+  const double waiting_bytes = static_cast<double>(outages_.GetRebuildBytes().input_bytes) -
+                               static_cast<double>(running_bytes_);
+  if (waiting_bytes > 0 && running_rate_ > 0) {
+    const auto task_bytes =
+        static_cast<double>(input_count * context_.GetChunks().FindChunk(chunk_id)->length);
+    required_rate =
+        std::min(required_rate, static_cast<double>(running_rate_) * task_bytes / waiting_bytes);
+  }
+  DiskList slow_disks;
+  std::ranges::copy_if(destinations, std::back_inserter(slow_disks),
+                       [&](DiskIndex disk) { return get_rate(disk) < required_rate; });
+  return slow_disks;
 }
 
 uint64_t ChunkRebuilder::GetAvailableRate(const ResourceList& resources) const {

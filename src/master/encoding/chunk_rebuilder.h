@@ -75,13 +75,20 @@ class ChunkRebuilder {
   // Returns those of `holders` that have space, and a sample of the other possible destinations.
   DiskList ListDestinations(const Candidate& candidate, const DiskList& holders) const;
   std::optional<DiskIndex> ChooseDestination(const Candidate& candidate, const DiskList& holders,
-                                             const Attempts& attempts) const;
+                                             const Attempts& attempts, size_t input_count) const;
+  // Returns those that are much slower than the fastest, and on which the rebuild would outlast the
+  // waiting ones. `destinations` must not be empty.
+  DiskList ListSlowDestinations(ChunkId chunk_id, const DiskList& destinations,
+                                size_t input_count) const;
   uint64_t GetAvailableRate(const ResourceList& resources) const;
 
   LeaderTerm& term_;
   LeaderContext& context_;
   const StripeOutages& outages_;
   size_t running_count_ = 0;
+  // The sums of the input bytes and of the rates of the running tasks.
+  uint64_t running_bytes_ = 0;
+  uint64_t running_rate_ = 0;
   ConditionVariable task_end_;
   TaskGroup tasks_;
   absl::btree_map<ChunkId, Attempts> attempts_;

@@ -20,20 +20,29 @@ constexpr double kMinRequestShare = 0.53;
 
 }  // namespace
 
-EncodingThrottle::JobId EncodingThrottle::AddJob(uint64_t parity_bytes, size_t input_count) {
-  jobs_[next_job_id_] = {parity_bytes, input_count};
+EncodingThrottle::JobId EncodingThrottle::AddJob(uint64_t parity_bytes, size_t input_count,
+                                                 bool is_for_new_chunks) {
+  const JobId job_id = next_job_id_++ + (is_for_new_chunks ? 0 : kFirstDeferrableJobId);
+  jobs_[job_id] = {parity_bytes, input_count};
   input_count_ += input_count;
   pending_parity_bytes_ += parity_bytes;
-  return next_job_id_++;
+  if (is_for_new_chunks) {
+    ++urgent_job_count_;
+    urgent_input_count_ += input_count;
+  }
+  AssignSlots();
+  return job_id;
 }
 
 void EncodingThrottle::RemoveJob(JobId job_id) {
   const Job job = jobs_.extract(job_id).mapped();
   pending_parity_bytes_ -= job.parity_bytes;
   input_count_ -= job.input_count;
-  if (job_id > first_paused_job_id_) return;
-  const auto next_job = jobs_.upper_bound(first_paused_job_id_);
-  first_paused_job_id_ = next_job == jobs_.end() ? kNoJobId : next_job->first;
+  if (job_id < kFirstDeferrableJobId) {
+    --urgent_job_count_;
+    urgent_input_count_ -= job.input_count;
+  }
+  AssignSlots();
 }
 
 bool EncodingThrottle::HasSpace(uint64_t byte_count) const {
@@ -59,8 +68,8 @@ bool EncodingThrottle::HasFreeSlot(bool is_for_new_chunks) {
   const auto is_below = [&](size_t count, size_t limit) {
     return count < limit - (is_for_new_chunks ? 0 : limit / kReservedSlotDivisor);
   };
-  return is_below(jobs_.size(), limits_.job_count) &&
-         is_below(input_count_,
+  return is_below(is_for_new_chunks ? urgent_job_count_ : jobs_.size(), limits_.job_count) &&
+         is_below(is_for_new_chunks ? urgent_input_count_ : input_count_,
                   kMaxInputsPerDisk * term_.GetContext().GetCatalog().GetDiskCount()) &&
          GetPolicyFraction() > 0;
 }
@@ -107,6 +116,10 @@ void EncodingThrottle::RefreshLimits() {
       client_rate_, static_cast<double>(traffic.client_read() + traffic.client_write()), weight);
   limits_ =
       ComputeEncodingLimits(ComputeClusterCapacity(context.GetCatalog()), client_rate_, job_rate_);
+  AssignSlots();
+}
+
+void EncodingThrottle::AssignSlots() {
   first_paused_job_id_ =
       jobs_.size() > limits_.job_count
           ? std::next(jobs_.begin(), static_cast<ptrdiff_t>(limits_.job_count))->first

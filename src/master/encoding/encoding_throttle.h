@@ -15,8 +15,9 @@ namespace rackfs {
 // New parity, and the holds of replaced stripes, may each take this part of the writable space.
 inline constexpr uint64_t kWritableSpaceDivisor = 8;
 
-// Decides which encoding jobs may transfer. Under client load only the oldest continue, but at
-// their full rate, because slow streams would need many more seeks.
+// Decides which encoding jobs may transfer. Under client load only the first continue, but at
+// their full rate, because slow streams would need many more seeks. Those that give new chunks
+// their first parity precede all others, and otherwise the older one is first.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it.
 class EncodingThrottle {
@@ -27,7 +28,7 @@ class EncodingThrottle {
 
   // `parity_bytes` is in the unit of WritableSpace, and counts until RemoveJob(). The job reads
   // `input_count` members at a time.
-  JobId AddJob(uint64_t parity_bytes, size_t input_count);
+  JobId AddJob(uint64_t parity_bytes, size_t input_count, bool is_for_new_chunks = false);
   void RemoveJob(JobId job_id);
 
   // True if `byte_count` and the parity of the running jobs fit into their share of the space.
@@ -52,14 +53,14 @@ class EncodingThrottle {
   // The time that one request may take at the full rate.
   Duration GetRequestDuration() const;
 
-  // True if another job could transfer now. A quarter of the slots is only for the jobs that give
-  // new chunks their first parity, so that those do not wait for long jobs to end.
+  // True if another job could transfer now. One for new chunks pauses a job of another kind if need
+  // be, and a quarter of the slots is only for those.
   bool HasFreeSlot(bool is_for_new_chunks = false);
 
   // True if another job would not slow down the running ones.
   bool HasSpareRate();
 
-  // False while older jobs take all slots.
+  // False while preceding jobs take all slots.
   bool HasSlot(JobId job_id);
 
   // Returns the fraction of the background capacity that the job may use now.
@@ -67,6 +68,8 @@ class EncodingThrottle {
 
  private:
   static constexpr JobId kNoJobId = std::numeric_limits<JobId>::max();
+  // The jobs for new chunks have the lower ids.
+  static constexpr JobId kFirstDeferrableJobId = kNoJobId / 2;
 
   struct Job {
     uint64_t parity_bytes = 0;
@@ -77,12 +80,16 @@ class EncodingThrottle {
   double GetPolicyFraction() const;
   // Updates `limits_` unless they are recent.
   void RefreshLimits();
+  void AssignSlots();
 
   LeaderTerm& term_;
   absl::btree_map<JobId, Job> jobs_;
   // The sums over `jobs_`.
   uint64_t pending_parity_bytes_ = 0;
   size_t input_count_ = 0;
+  // Of the jobs for new chunks.
+  size_t urgent_job_count_ = 0;
+  size_t urgent_input_count_ = 0;
   ResourceLoads computation_loads_;
   ResourceLoads member_loads_;
   absl::btree_set<StripeId> owned_stripe_ids_;

@@ -276,7 +276,8 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
       ++merge_debt_;
     }
   }
-  const EncodingThrottle::JobId job_id = throttle_.AddJob(parity_bytes, plan.members.size());
+  const EncodingThrottle::JobId job_id =
+      throttle_.AddJob(parity_bytes, plan.members.size(), has_new_chunk);
   jobs_.Spawn(RunJob(std::move(plan), job_id));
 }
 

@@ -1,5 +1,7 @@
 #include "master/encoding/stripe_takeover.h"
 
+#include <algorithm>
+
 #include "master/encoding/encoding_job.h"
 #include "master/encoding/stripe_release.h"
 #include "metadata/cluster/release_checks.h"
@@ -55,9 +57,12 @@ Task<> TakeOverPendingStripes(LeaderTerm& term, const MasterSettings& settings,
       continue;
     }
     throttle.GetOwnedStripeIds().insert(stripe_id);
+    const bool has_new_chunk = std::ranges::any_of(stripe->GetDataChunkIds(), [&](ChunkId id) {
+      return context.GetState().GetStripes().FindCommittedStripe(id) == nullptr;
+    });
     const EncodingThrottle::JobId job_id =
         throttle.AddJob(stripe->parity_count * GetParityLength(context.GetChunks(), *stripe),
-                        stripe->GetDataChunkIds().size());
+                        stripe->GetDataChunkIds().size(), has_new_chunk);
     tasks.Spawn(RunResumedJob(term, settings, throttle, job_id, stripe_id, start_time));
   }
   co_await removals.Join();

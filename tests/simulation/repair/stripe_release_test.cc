@@ -10,6 +10,7 @@ namespace {
 class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterface<FeatureLevel> {
  protected:
   StripeReleaseTest() {
+    seed_ += GTEST_FLAG_GET(random_seed);
     options_.master.control.initial_feature_level = GetParam();
     options_.master.control.scrub_period = 24h;
     options_.use_encryption = false;
@@ -626,6 +627,31 @@ TEST_P(StripeReleaseTest, NewChunkGetsParityBeforeTheWaitingReplacements) {
     if (stripe_id >= first_id && stripe_id < new_id) earlier_ids.insert(stripe_id);
   }
   EXPECT_LE(earlier_ids.size(), 1U);
+}
+
+Task<> ReadContinuously(ClientNode client, std::string path) {
+  while (true) (co_await client.core->ReadFile(path)).IgnoreError();
+}
+
+TEST_P(StripeReleaseTest, NewChunkGetsParityBeforeTheReplacementsThatClientLoadHasPaused) {
+  options_.rack_count = 3;
+  options_.bandwidth.host_bandwidth = 4'000'000;
+  StartWithEncodedFiles(48);
+  SetRebalanceRate(0.3);
+  for (int index = 0; index < 48; index += 3) PurgeFile(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetPendingStripeIds().size() >= 2; }));
+  for (int index = 1; index < 48; index += 6) {
+    const ClientNode reader = cluster_->StartClient(absl::StrCat("reader", index));
+    reader.process->GetRuntime().Spawn(ReadContinuously(reader, GetPath(index)));
+  }
+
+  ASSERT_OK(WriteFile("/new"));
+
+  const ChunkId chunk_id = ListChunkIds("/new").front();
+  ASSERT_TRUE(WaitForStatus(
+      [&](const auto&) { return GetState().GetStripes().FindCommittedStripe(chunk_id) != nullptr; },
+      30min));
+  EXPECT_FALSE(GetState().GetStripes().GetVacancies().empty());
 }
 
 }  // namespace

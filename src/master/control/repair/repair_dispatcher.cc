@@ -168,7 +168,10 @@ bool RepairDispatcher::IsRestartFaster(const RepairTask& task, TimePoint end_tim
   if (remaining_seconds <= min_seconds) return false;
   const RepairScheduler::RateFractions fractions = GetRateFractions();
   return std::ranges::any_of(task.chunk_ids, [&](ChunkId chunk_id) {
-    const std::optional<RepairPriority> priority = dependencies_.tracker.FindPriority(chunk_id);
+    // The tracker plans no rebuilds, so it has no priority for them.
+    const std::optional<RepairPriority> priority =
+        task.stripe != nullptr ? task.request.priority
+                               : dependencies_.tracker.FindPriority(chunk_id);
     if (!priority) return false;
     const double fraction = fractions[static_cast<size_t>(*priority)];
     const bool has_lost_rack =
