@@ -29,6 +29,10 @@ bool IsInterference(const absl::Status& status) {
          reason == ErrorReason::kIsDirectory || reason == ErrorReason::kNotDirectory;
 }
 
+bool IsBaseDeleted(const MirrorPlan& plan, const PlannedFile& planned) {
+  return std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder());
+}
+
 }  // namespace
 
 absl::Status MirrorExecutor::StageFiles(const MirrorPlan& plan,
@@ -64,8 +68,7 @@ absl::Status MirrorExecutor::ExecutePlan(const MirrorPlan& plan) {
   RETURN_IF_ERROR(VisitByDepth(plan.created_directories, /*is_deepest_first=*/false,
                                std::bind_front(&MirrorExecutor::CreateDirectory, this)));
   RETURN_IF_ERROR(VisitRenames(plan.directory_successors, &MirrorExecutor::CopyStorageRule));
-  RETURN_IF_ERROR(VisitFiles(plan.files, /*transfers_data=*/!is_staged_,
-                             std::bind_front(&MirrorExecutor::CopyFile, this, std::cref(plan))));
+  RETURN_IF_ERROR(CopyFiles(plan));
   RETURN_IF_ERROR(GetEntryError());
   RETURN_IF_ERROR(VisitByDepth(plan.deleted_paths, /*is_deepest_first=*/true, delete_entry));
   RETURN_IF_ERROR(GetEntryError());
@@ -153,6 +156,23 @@ FileLocation MirrorExecutor::GetLocation(const std::string& path) {
   const auto created = created_directory_ids_.find(GetParentPath(path));
   if (created != created_directory_ids_.end()) location.directory_id = created->second;
   return location;
+}
+
+// A copy that shares the data of a base needs its version, so the appends to any base come last.
+absl::Status MirrorExecutor::CopyFiles(const MirrorPlan& plan) {
+  const auto may_append = [&](const PlannedFile& planned) {
+    return planned.copied_bytes > 0 && (planned.changes_base || IsBaseDeleted(plan, planned));
+  };
+  const auto copy_file = std::bind_front(&MirrorExecutor::CopyFile, this, std::cref(plan));
+  if (!is_staged_) return VisitFiles(plan.files, /*transfers_data=*/true, copy_file);
+  for (const bool selects_appends : {false, true}) {
+    if (std::ranges::count(plan.files, selects_appends, may_append) == 0) continue;
+    RETURN_IF_ERROR(
+        VisitFiles(plan.files, /*transfers_data=*/false, [&](const PlannedFile& planned) {
+          return may_append(planned) == selects_appends ? copy_file(planned) : absl::OkStatus();
+        }));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status MirrorExecutor::VisitFiles(const std::deque<PlannedFile>& files, bool transfers_data,
@@ -249,8 +269,7 @@ absl::Status MirrorExecutor::CopyFile(const MirrorPlan& plan, const PlannedFile&
     // A file that has moved and grown must not need the quota for both paths. The trash has a limit
     // too, so an early deletion of the base could leave the file at neither path.
     FileCopier::QuotaFallback move_base;
-    if (std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder()) &&
-        IsWholeBase(planned, content) &&
+    if (IsBaseDeleted(plan, planned) && IsWholeBase(planned, content) &&
         !FindSymlinkTarget(*destination_tree_.FindFile(planned.base_path))) {
       move_base = [&]() -> absl::StatusOr<FileInfo> {
         {

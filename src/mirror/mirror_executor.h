@@ -77,6 +77,7 @@ class MirrorExecutor {
   // The plan can be days old, and no mutation is conditional on the properties of a file.
   absl::Status CheckVersion(const std::string& path, const FileInfo& original);
 
+  absl::Status CopyFiles(const MirrorPlan& plan);
   absl::Status VisitFiles(const std::deque<PlannedFile>& files, bool transfers_data,
                           const FileFunction& visit_file);
   absl::Status VisitRenames(const std::deque<PlannedRename>& renames, RenameFunction visit_rename);

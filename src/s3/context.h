@@ -32,6 +32,12 @@ struct Context {
   http::ConnectionExecutor& executor = exchange.GetExecutor();
   Client& client = clients.GetPrimaryClient();
   std::vector<MemoryLimiter::Reservation> reservations;
+  // The bytes of a copy's source that an earlier attempt of this request has read.
+  struct VerifiedRange {
+    uint64_t file_id = 0;
+    uint64_t rewrite_version = 0;
+    FileRange range;
+  } verified_range;
 };
 
 }  // namespace rackfs::s3

@@ -37,7 +37,19 @@ absl::Status CheckReplacementIsReadable(Context& context, const FileInfo& source
   if (!replaced.ok())
     return IsMissingEntry(replaced.status()) ? absl::OkStatus() : replaced.status();
   if (replaced->is_directory || replaced->file_id == source.file_id) return absl::OkStatus();
-  return ReadRange(context, source, range, [](const Buffer&) {});
+  // A source that grows during each whole read would never be copied.
+  Context::VerifiedRange& verified = context.verified_range;
+  uint64_t verified_bytes = 0;
+  if (verified.file_id == source.file_id && verified.rewrite_version == source.rewrite_version &&
+      verified.range.offset == range.offset) {
+    verified_bytes = verified.range.length;
+  }
+  if (verified_bytes >= range.length) return absl::OkStatus();
+  RETURN_IF_ERROR(ReadRange(context, source,
+                            {range.offset + verified_bytes, range.length - verified_bytes},
+                            [](const Buffer&) {}));
+  verified = {source.file_id, source.rewrite_version, range};
+  return absl::OkStatus();
 }
 
 }  // namespace

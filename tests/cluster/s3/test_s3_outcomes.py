@@ -82,6 +82,23 @@ def test_copy_of_unnoticed_damage_replaces_nothing(cluster, is_multipart):
     assert cluster.read_file("/bucket/destination") == b"readable"
 
 
+def test_copy_of_a_growing_file_replaces_an_object(shared_cluster, s3, bucket):
+    part, log = f"/{bucket}/part", f"/{bucket}/log"
+    shared_cluster.write_file(part, generate_bytes(16 * MIB))
+    shared_cluster.run_command("concat", *[part] * 32, log)
+    s3.put_object(Bucket=bucket, Key="copy", Body=b"previous")
+
+    with ThreadPoolExecutor() as executor:
+        request = executor.submit(s3.copy_object, Bucket=bucket, Key="copy",
+                                  CopySource=f"{bucket}/log")
+        while not request.done():
+            shared_cluster.run_command("append", "-", log, stdin=b"line")
+            time.sleep(0.02)
+        request.result()
+
+    assert s3.head_object(Bucket=bucket, Key="copy")["ContentLength"] >= 512 * MIB
+
+
 def test_copy_of_lost_data_replaces_nothing(cluster):
     cluster.start_nodes(*SMALL_CLUSTER)
     cluster.run_command("mkdir", "/bucket")

@@ -157,6 +157,19 @@ def test_renames_move_no_data_and_appends_only_their_bytes(mirror, options):
         assert all(destination[path] == entry for path, entry in mirror.describe_source().items())
 
 
+def test_snapshots_share_the_data_of_files_that_have_grown_since(mirror):
+    paths = [f"logs/{index}" for index in range(12)]
+    mirror.write_source_files({path: generate_bytes(10 * KIB, path) for path in paths})
+    mirror.run_sync()
+    mirror.change_source("snapshot", "./logs", "./snapshot")
+    for path in paths:
+        mirror.change_source("append", "-", f"./{path}", stdin=b"tail")
+
+    assert mirror.run_sync()["copied_bytes"] == len(b"tail") * len(paths)
+
+    mirror.check_equal_trees()
+
+
 def test_equal_size_time_and_crc32c_do_not_hide_a_change(mirror, tmp_path):
     for content in (b"first", b"other"):
         tree = write_tree(tmp_path / "tree", {"file": append_crc32c(content)})
