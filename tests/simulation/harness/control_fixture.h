@@ -162,7 +162,8 @@ class ControlTest : public ::testing::Test {
     return ToSeconds(GetWorld().GetTime() - start_time) - bound_seconds;
   }
 
-  uint64_t seed_ = 1;
+  // --gtest_random_seed selects another execution.
+  uint64_t seed_ = 1 + GTEST_FLAG_GET(random_seed);
   SimulatedClusterOptions options_;
   LinkObserver observer_;
   std::optional<SimulatedCluster> cluster_;

@@ -9,7 +9,6 @@ class RebuildRateTest : public SingleCopyTest {
   static constexpr uint64_t kLinkBandwidth = 12'500'000;
 
   RebuildRateTest() {
-    seed_ += GTEST_FLAG_GET(random_seed);
     options_.use_encryption = false;
     options_.master.control.scrub_period = 24h;
     options_.bandwidth.host_bandwidth = kLinkBandwidth;

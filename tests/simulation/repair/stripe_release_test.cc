@@ -10,7 +10,6 @@ namespace {
 class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterface<FeatureLevel> {
  protected:
   StripeReleaseTest() {
-    seed_ += GTEST_FLAG_GET(random_seed);
     options_.master.control.initial_feature_level = GetParam();
     options_.master.control.scrub_period = 24h;
     options_.use_encryption = false;
@@ -635,9 +634,9 @@ Task<> ReadContinuously(ClientNode client, std::string path) {
 
 TEST_P(StripeReleaseTest, NewChunkGetsParityBeforeTheReplacementsThatClientLoadHasPaused) {
   options_.rack_count = 3;
-  options_.bandwidth.host_bandwidth = 4'000'000;
+  options_.bandwidth.host_bandwidth = 6'000'000;
   StartWithEncodedFiles(48);
-  SetRebalanceRate(0.3);
+  SetRebalanceRate(0.2);
   for (int index = 0; index < 48; index += 3) PurgeFile(index);
   ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetPendingStripeIds().size() >= 2; }));
   for (int index = 1; index < 48; index += 6) {
