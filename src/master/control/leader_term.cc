@@ -144,8 +144,8 @@ void LeaderTerm::FillRedundancyStatus(proto::ClusterStatus& status) const {
     *status.mutable_cold() = chunk_classes_.status;
     // The promise of a report must not wait for a survey.
     status.mutable_cold()->set_stripes(context_.GetState().GetStripes().GetCommittedColdCount());
-    if (const auto& margins = tracker_.GetStripeOutages().GetMargins(); !margins.empty()) {
-      status.mutable_cold()->set_min_margin(margins.begin()->first);
+    if (const std::optional<int> margin = tracker_.GetStripeOutages().FindMinKnownMargin()) {
+      status.mutable_cold()->set_min_margin(*margin);
     }
     if (const std::optional<TimePoint> survey_time = chunk_classes_.survey_time) {
       status.mutable_cold()->set_scan_age_ms(ToMilliseconds(context_.GetTime() - *survey_time) + 1);
@@ -178,7 +178,8 @@ void LeaderTerm::FillSafetyStatus(proto::ClusterStatus& status) const {
   }
   if (zone_count > 0) {
     // The zone in which an absent member returns or is rebuilt is not known.
-    const bool lacks_member = status.cold().stripes() > 0 && status.cold().has_min_margin();
+    const bool lacks_member =
+        status.cold().stripes() > 0 && !tracker_.GetStripeOutages().GetMargins().empty();
     status.set_is_spread_over_zones(result && result->all_data.zone_count > 0 &&
                                     result->crowded_stripe_count == 0 &&
                                     !result->has_cold_stripe_without_zone_limit && !lacks_member &&

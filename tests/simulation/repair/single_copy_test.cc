@@ -134,6 +134,19 @@ TEST_F(SingleCopyTest, DrainCopiesWithoutDecodingAndKeepsTheSpreadAcrossAFailove
   ExpectFullRedundancy();
 }
 
+TEST_F(SingleCopyTest, MastersThatHaveJustStartedCallNoDataUnavailable) {
+  StartColdCluster();
+  for (int round = 0; round < 8; ++round) {
+    CutPower(SelectNodes("master"));
+    StartNodes(SelectNodes("master"));
+    ASSERT_TRUE(WaitForStatus([](const auto& status) {
+      EXPECT_EQ(status.chunks().unavailable(), 0U);
+      EXPECT_FALSE(status.cold().has_min_margin());
+      return status.chunks().under_replicated() == 0;
+    }));
+  }
+}
+
 TEST_F(SingleCopyTest, DrainWaitsForSpaceWithinTheLimitsOfTheCode) {
   StartColdCluster();
   // The only writable rack has two members already.

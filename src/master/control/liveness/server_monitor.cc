@@ -237,8 +237,11 @@ bool ServerMonitor::IsHeard(ServerIndex server_index) const {
 
 bool ServerMonitor::AwaitsRegistration(DiskIndex disk_index) const {
   const DiskRecord& disk = context_.GetServers().GetDisk(disk_index);
-  if (!IsHeard(disk.server_index)) return false;
+  if (context_.liveness.GetLocalSilence(disk.server_index) >= context_.settings.GetSuspectTimeout())
+    return false;
   const auto heartbeat = context_.liveness.GetHeartbeat(disk.server_index);
+  // A master that has just started can lead before the first heartbeat is due.
+  if (heartbeat == nullptr) return true;
   const proto::DiskHealth* health = FindReportedDisk(*heartbeat, disk.disk_id, 0);
   return heartbeat->boot_id() != context_.GetServers().GetServer(disk.server_index).boot_id &&
          health != nullptr && !health->is_unhealthy();

@@ -98,7 +98,8 @@ class ServerMonitor {
   void RefreshServer(ServerIndex server_index);
   void TrackReplacement(ServerIndex server_index, bool is_registration_waiting);
   bool IsHeard(ServerIndex server_index) const;
-  // True if the disk works in a boot that is not registered yet. It then serves reads.
+  // True if the disk works in a boot that is not registered yet, and then serves reads, or if the
+  // first heartbeat of its server is not overdue yet.
   bool AwaitsRegistration(DiskIndex disk_index) const;
   bool AcceptHeartbeat(ServerIndex server_index);
   void RefreshDisk(DiskIndex disk_index, const Server& server, const proto::DiskHealth* health);

@@ -52,7 +52,18 @@ void StripeOutages::CountMember(ChunkId chunk_id, const Member& member, int sign
   if (has_changed && listener_) listener_(member.stripe_id);
 }
 
+std::optional<int> StripeOutages::FindMinKnownMargin() const {
+  if (known_margin_counts_.empty()) return std::nullopt;
+  return known_margin_counts_.begin()->first;
+}
+
 void StripeOutages::CountOutage(const Outage& outage, int sign) {
+  if (const int margin = outage.GetMargin() + outage.reconciling_count;
+      margin < outage.parity_count) {
+    int64_t& stripe_count = known_margin_counts_[margin];
+    stripe_count += sign;
+    if (stripe_count == 0) known_margin_counts_.erase(margin);
+  }
   const int64_t referenced_count = int64_t{sign} * outage.referenced_count;
   if (outage.GetMargin() >= 0) counts_.recoverable_count += referenced_count;
   if (outage.GetMargin() > 0) counts_.readable_count += referenced_count;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include <absl/container/btree_map.h>
@@ -85,6 +86,9 @@ class StripeOutages {
   // members.
   const absl::btree_set<std::pair<int, StripeId>>& GetMargins() const { return margins_; }
 
+  // The lowest margin if the members on reconciling disks are present, or nullopt without others.
+  std::optional<int> FindMinKnownMargin() const;
+
   ChunkIdList ListAbsentMembers(StripeId stripe_id) const { return GetOutage(stripe_id).chunk_ids; }
   size_t CountAbsentMembers(StripeId stripe_id) const {
     return GetOutage(stripe_id).chunk_ids.size();
@@ -119,6 +123,8 @@ class StripeOutages {
   absl::btree_map<ChunkId, Member> members_;
   absl::btree_map<StripeId, Outage> outages_;
   absl::btree_set<std::pair<int, StripeId>> margins_;
+  // The number of stripes with each such margin.
+  absl::btree_map<int, int64_t> known_margin_counts_;
   Counts counts_;
   UnverifiedCounts unverified_counts_;
   RebuildBytes rebuild_bytes_;
