@@ -414,10 +414,14 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
                        " cannot store a snapshot, so its log grows. Check the space of its disk.");
   }
   MasterRacks master_racks;
-  for (const auto& master : status.masters()) master_racks.AddMaster(master.rack());
-  if (const auto risk = master_racks.DescribeOutageRisk()) {
-    warnings.push_back(absl::StrCat("Too few masters: ", *risk, "."));
+  MasterRacks master_zones("zone");
+  for (const auto& master : status.masters()) {
+    master_racks.AddMaster(master.rack());
+    master_zones.AddMaster(master.zone());
   }
+  std::optional<std::string> risk = master_racks.DescribeOutageRisk();
+  if (!risk) risk = master_zones.DescribeOutageRisk();
+  if (risk) warnings.push_back(absl::StrCat("Too few masters: ", *risk, "."));
   for (const auto& [state, count] : {std::pair{"dead", status.chunkservers().dead()},
                                      {"suspect", status.chunkservers().suspect()}}) {
     if (count == 0) continue;

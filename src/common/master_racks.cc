@@ -24,10 +24,11 @@ std::optional<std::string> MasterRacks::DescribeOutageRisk() const {
   if (master_count_ == 0 || master_count_ >= 2 * largest_rack_count_ + 2) return std::nullopt;
   const bool keeps_majority = master_count_ > 2 * largest_rack_count_;
   return absl::StrFormat(
-      "a master group of %d stops if %s is down%s, until that rack returns or an operator runs "
-      "`rackfs master-state recover`; use 4 masters in 4 racks, or 6 in 3",
-      master_count_, largest_rack_count_ == 1 ? "a master's rack" : "rack " + largest_rack_,
-      keeps_majority ? " and another master restarts" : "");
+      "a master group of %1$d stops if %2$s is down%3$s, until that %4$s returns or an operator "
+      "runs `rackfs master-state recover`; use 4 masters in 4 %4$ss, or 6 in 3",
+      master_count_,
+      largest_rack_count_ == 1 ? "a master's " + domain_ : domain_ + " " + largest_rack_,
+      keeps_majority ? " and another master restarts" : "", domain_);
 }
 
 }  // namespace rackfs

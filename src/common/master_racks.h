@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include <absl/status/status.h>
 
@@ -12,6 +13,9 @@ namespace rackfs {
 // The distribution of a master group over racks, which determines the faults that it survives.
 class MasterRacks {
  public:
+  // `domain` names the failure domain in messages. With "zone", each "rack" is a zone.
+  explicit MasterRacks(std::string domain = "rack") : domain_(std::move(domain)) {}
+
   // A master with an empty `rack` shares its rack with no other.
   void AddMaster(const std::string& rack);
 
@@ -24,6 +28,7 @@ class MasterRacks {
   std::optional<std::string> DescribeOutageRisk() const;
 
  private:
+  std::string domain_;
   size_t master_count_ = 0;
   std::map<std::string, size_t> counts_by_rack_;
   std::string largest_rack_;

@@ -33,8 +33,8 @@ void AddUpCommand(Command& cluster) {
   const auto& rack_count = command.AddCountOption("--racks", "At least 3 (default 5)");
   const auto& chunkservers_per_rack =
       command.AddCountOption("--chunkservers-per-rack", "At least 1 (default 2)");
-  const auto& master_count =
-      command.AddCountOption("--masters", "3 to 9 (default 6 in 3 racks, 4 in 4, otherwise 5)");
+  const auto& master_count = command.AddCountOption(
+      "--masters", "3 to 9 (default 6 in 3 racks or zones, 4 in 4, otherwise 5)");
   const auto& zone_count =
       command.AddCountOption("--zones", "Zones that receive the racks in turn (default none)");
   const auto& chunk_size =

@@ -43,7 +43,11 @@ std::vector<NodeConfig> ListNodes(const ClusterShape& shape) {
                      .directories = {absl::StrCat("../", rack, "/", name)}});
   };
   for (uint64_t index = 0; index < shape.master_count; ++index) {
-    add_node(NodeRole::kMaster, index % shape.rack_count, index);
+    // The masters go to the zones in turn, and within a zone to its racks.
+    const uint64_t zone_count = std::max<uint64_t>(shape.zone_count, 1);
+    const uint64_t zone = index % zone_count;
+    const uint64_t zone_rack_count = (shape.rack_count - zone + zone_count - 1) / zone_count;
+    add_node(NodeRole::kMaster, zone + zone_count * (index / zone_count % zone_rack_count), index);
   }
   for (uint64_t index = 0; index < shape.rack_count * shape.chunkservers_per_rack; ++index) {
     add_node(NodeRole::kChunkserver, index / shape.chunkservers_per_rack, index);
@@ -77,8 +81,10 @@ absl::StatusOr<std::vector<NodeConfig>> BuildNodeConfigs(const ClusterShape& sha
 
 }  // namespace
 
-uint64_t GetDefaultMasterCount(uint64_t rack_count) {
-  return rack_count == 3 ? 6 : std::min<uint64_t>(rack_count, 5);
+uint64_t GetDefaultMasterCount(uint64_t rack_count, uint64_t zone_count) {
+  const uint64_t domain_count =
+      RedundancyPolicy::CanTolerateZoneOutage(zone_count) ? zone_count : rack_count;
+  return domain_count == 3 ? 6 : std::min<uint64_t>(domain_count, 5);
 }
 
 absl::Status ValidateShape(const ClusterShape& shape) {

@@ -21,7 +21,7 @@ struct ClusterShape {
 };
 
 // Returns the size of a master group that restarts without one of `rack_count` racks.
-uint64_t GetDefaultMasterCount(uint64_t rack_count);
+uint64_t GetDefaultMasterCount(uint64_t rack_count, uint64_t zone_count);
 
 absl::Status ValidateShape(const ClusterShape& shape);
 

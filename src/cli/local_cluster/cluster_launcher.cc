@@ -156,8 +156,9 @@ absl::Status StartLocalCluster(const ClusterDirectory& directory, const LaunchOp
   ClusterShape shape;
   shape.rack_count = options.rack_count.value_or(shape.rack_count);
   shape.chunkservers_per_rack = options.chunkservers_per_rack.value_or(shape.chunkservers_per_rack);
-  shape.master_count = options.master_count.value_or(GetDefaultMasterCount(shape.rack_count));
   shape.zone_count = options.zone_count.value_or(0);
+  shape.master_count =
+      options.master_count.value_or(GetDefaultMasterCount(shape.rack_count, shape.zone_count));
   RETURN_IF_ERROR(ValidateShape(shape));
   RETURN_IF_ERROR(ParseNodeSettings(options.settings).status());
 

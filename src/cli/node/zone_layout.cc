@@ -5,6 +5,9 @@
 
 #include <absl/strings/str_format.h>
 
+#include "common/master_racks.h"
+#include "metadata/cluster/redundancy_policy.h"
+
 namespace rackfs {
 
 size_t CountZones(const std::vector<NodeConfig>& nodes) {
@@ -17,10 +20,12 @@ size_t CountZones(const std::vector<NodeConfig>& nodes) {
 
 std::optional<std::string> DescribeZoneRisk(const std::vector<NodeConfig>& nodes) {
   std::map<std::string, size_t> counts_by_zone;
+  MasterRacks zones("zone");
   size_t master_count = 0;
   for (const NodeConfig& node : nodes) {
     if (node.role != NodeRole::kMaster) continue;
     ++master_count;
+    zones.AddMaster(node.zone);
     if (!node.zone.empty()) ++counts_by_zone[node.zone];
   }
   for (const auto& [zone, count] : counts_by_zone) {
@@ -30,7 +35,8 @@ std::optional<std::string> DescribeZoneRisk(const std::vector<NodeConfig>& nodes
         "of them in each of at least 3 zones",
         zone, count, master_count);
   }
-  return std::nullopt;
+  if (!RedundancyPolicy::CanTolerateZoneOutage(CountZones(nodes))) return std::nullopt;
+  return zones.DescribeOutageRisk();
 }
 
 }  // namespace rackfs

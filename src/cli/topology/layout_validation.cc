@@ -1,6 +1,7 @@
 #include "cli/topology/layout_validation.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -22,6 +23,21 @@ bool IsLoopbackNode(const NodeConfig& node) {
   return node.host == "localhost" || node.host == "::1" || node.host.starts_with("127.");
 }
 
+// True for a test cluster on this machine, which has no rack to lose. Its nodes have loopback
+// addresses, or, in network namespaces, each master has a data directory of its own here.
+bool IsSingleMachineCluster(const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> local_directories;
+  for (const NodeConfig& node : nodes) {
+    std::error_code error;
+    if (node.role == NodeRole::kMaster &&
+        std::filesystem::is_directory(node.directories.front(), error)) {
+      local_directories.insert(node.directories.front());
+    }
+  }
+  return std::ranges::all_of(nodes, IsLoopbackNode) ||
+         local_directories.size() == nodes.front().masters.size();
+}
+
 absl::Status ValidateMasters(const std::vector<NodeConfig>& nodes) {
   const std::vector<Member>& masters = nodes.front().masters;
   if (masters.size() < kMinMasterCount) {
@@ -40,7 +56,7 @@ absl::Status ValidateMasters(const std::vector<NodeConfig>& nodes) {
   return paxos::GetMemberRacks(masters).Validate();
 }
 
-absl::Status ValidateZones(const std::vector<NodeConfig>& nodes, bool is_new_cluster,
+absl::Status ValidateZones(const std::vector<NodeConfig>& nodes, bool refuses_risk,
                            std::vector<std::string>& warnings) {
   const size_t zone_count = CountZones(nodes);
   const auto node = std::ranges::find(nodes, std::string(), &NodeConfig::zone);
@@ -50,8 +66,7 @@ absl::Status ValidateZones(const std::vector<NodeConfig>& nodes, bool is_new_clu
   }
   const std::optional<std::string> risk = DescribeZoneRisk(nodes);
   if (!risk) return absl::OkStatus();
-  // A running cluster can move its masters only one at a time.
-  if (is_new_cluster && RedundancyPolicy::CanTolerateZoneOutage(zone_count)) {
+  if (refuses_risk && RedundancyPolicy::CanTolerateZoneOutage(zone_count)) {
     return absl::InvalidArgumentError(*risk);
   }
   warnings.push_back(*risk);
@@ -135,8 +150,11 @@ absl::StatusOr<std::vector<std::string>> ValidateLayout(
   }
 
   std::vector<std::string> warnings;
-  RETURN_IF_ERROR(ValidateZones(nodes, previous_nodes.empty(), warnings));
+  // A running cluster can add and move its masters only one at a time.
+  const bool refuses_risk = previous_nodes.empty() && !IsSingleMachineCluster(nodes);
+  RETURN_IF_ERROR(ValidateZones(nodes, refuses_risk, warnings));
   if (const auto risk = paxos::GetMemberRacks(first_node.masters).DescribeOutageRisk()) {
+    if (refuses_risk) return absl::InvalidArgumentError(*risk);
     warnings.push_back(*risk);
   }
   if (!kStandardRedundancy.HasSpareRack(racks.size())) {

@@ -1,11 +1,14 @@
 #include "master/service/administration_service.h"
 
 #include <functional>
+#include <map>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
 #include "master/control/leader_term.h"
 #include "master/service/audit_log.h"
+#include "metadata/cluster/redundancy_policy.h"
 #include "metadata/lineage.h"
 #include "protocol/cluster_status.h"
 #include "protocol/link_check_methods.h"
@@ -29,6 +32,20 @@ absl::Status ValidatePolicy(const proto::BackgroundPolicy& policy) {
 absl::Status CheckBackup(const ClusterState& state, const proto::FinishBackup& backup) {
   return metadata::CheckBackupIsLatest(backup.log_index(),
                                        state.GetBackupHolds().GetProgress().finished_log_index());
+}
+
+// Returns the zone of each rack, or nothing if too few zones exist to tolerate the outage of one.
+std::map<std::string, std::string> MapRacksToZones(const ServerTable& servers) {
+  std::map<std::string, std::string> zones_by_rack;
+  std::set<std::string_view> zones;
+  for (ServerIndex index = 0; index < servers.GetServerCount(); ++index) {
+    const ServerRecord& server = servers.GetServer(index);
+    if (server.is_removed || server.zone.empty()) continue;
+    zones_by_rack.try_emplace(server.rack, server.zone);
+    zones.insert(server.zone);
+  }
+  if (!RedundancyPolicy::CanTolerateZoneOutage(zones.size())) return {};
+  return zones_by_rack;
 }
 
 bool AllowsMigration(RestoreState state) {
@@ -73,11 +90,13 @@ Task<absl::StatusOr<Message<proto::ClusterStatus>>> AdministrationService::Handl
   CO_RETURN_IF_ERROR(controller_.FillStatus(request.header, status));
   status.set_leader(log_.GetLog().GetLeader().value_or(Member()).name);
   status.set_feature_level(log_.GetClusterState().GetFeatureLevel());
+  auto zones_by_rack = MapRacksToZones(log_.GetClusterState().GetServers());
   for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
     proto::ClusterStatus::Master& master = *status.add_masters();
     master.set_name(member.member.name);
     master.set_address(member.member.address);
     master.set_rack(member.member.rack);
+    master.set_zone(zones_by_rack[member.member.rack]);
     master.set_is_reachable(member.is_reachable);
     master.set_is_recovered(member.IsUpToDate() &&
                             !liveness_.IsPeerUnconfirmed(member.member.name));

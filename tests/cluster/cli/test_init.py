@@ -67,6 +67,7 @@ def test_zones_can_be_added_to_a_cluster(tmp_path, zones, has_warning):
 
 @pytest.mark.parametrize("zones, expected_text", [
     ("abcaa", "zone a has 3 of the 5 masters"),
+    ("abcab", "stops if zone a is down and another master restarts"),
     ("abca", "rack rack5 has no zone"),
     ([*"abca", "rack1"], "has the name rack1"),
     ([*"abca", ""], "expected 1 to 128 letters"),
@@ -177,8 +178,16 @@ def test_unsafe_topology_is_refused(tmp_path, old_text, new_text, expected_error
     ("".join(MASTER4.replace("master4", f"extra{rack}").replace("store41", f"store{rack}2")
              for rack in (1, 2, 3)), False),
 ], ids=["3_in_3_racks", "4_in_4_racks", "4_in_3_racks", "6_in_3_racks"])
-def test_group_that_a_rack_loss_can_stop_gets_a_warning(tmp_path, further_masters, expects_warning):
-    result = run_init(tmp_path, EXAMPLE.replace(MASTER4 + MASTER5, further_masters))
+def test_group_that_a_rack_loss_can_stop_is_refused_for_a_new_cluster(tmp_path, further_masters,
+                                                                      expects_warning):
+    text = EXAMPLE.replace(MASTER4 + MASTER5, further_masters)
+    result = run_init(tmp_path, text)
+    assert result.returncode == (1 if expects_warning else 0), result.stderr.decode()
+    assert (b"until that rack returns" in result.stderr) == expects_warning
+
+    # An existing cluster passes through such groups while it grows.
+    get_changes(tmp_path, EXAMPLE.replace("master4", "other4"))
+    result = run_init(tmp_path, text)
 
     assert result.returncode == 0, result.stderr.decode()
     assert (b"until that rack returns" in result.stderr) == expects_warning
