@@ -1,4 +1,4 @@
-# A master disk from before a recovery, with a lost rack and a power cut, leaves no leader (open)
+# A master disk from before a recovery, with a lost rack and a power cut, leaves no leader
 
 **Found by** a model that tested the core. Five masters had once been recovered. All nodes were killed, one rack stayed down, and one master returned with its disk
 from before the recovery. No leader was elected until that disk was emptied and formatted. No data was lost. Release 0.2.0 fails too.
@@ -13,4 +13,7 @@ from before the recovery. No leader was elected until that disk was emptied and 
    no durable promise and no boot id, on which the [restart rule](../paxos-restart-rule.md) relies, and no model check covered it. It was dropped, because a wrong quorum
    loses commits, whereas formatting one disk ends this outage.
 
-**Test.** `test_five_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery`, an expected failure.
+**Fix (N30).** Requests say whether the sender's state has accepted its restore. Every member of such a group once had an empty disk, so a lower epoch proves an old one. That master moves its files to `superseded-EPOCH`, restarts within its process, and is an
+empty master, which the restart rule and its model cover. A mistaken restore replaces nothing before its acceptance, and no file is deleted. Unlike the second attempt, this also helps four and six masters, which need that master for every commit.
+
+**Test.** `test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery`, for four and five masters.

@@ -98,7 +98,9 @@ struct Master::Components {
                             CanHoldSecondState(state, settings.GetMemoryLimits());
                    },
                .request_restart = options.request_restart,
-               .recovered_state = options.recovered_state}),
+               .get_accepted_epoch = [this] { return state.GetClusterState().GetRestoreEpoch(); },
+               .recovered_state = options.recovered_state,
+               .may_lack_members = options.may_lack_members}),
         log(runtime, paxos, state, liveness, settings.GetSettings().trash_lifetime),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
                  settings.GetSettings().control, options.name),

@@ -48,6 +48,8 @@ struct MasterOptions {
   std::string cluster_id;
   // See PaxosOptions::initial_members.
   std::vector<Member> initial_members;
+  // See PaxosOptions.
+  bool may_lack_members = false;
   // Must exist.
   std::string data_directory;
   bool use_encryption = true;

@@ -28,6 +28,7 @@ CoreDriver::CoreDriver(Runtime& runtime, RpcClient& rpc_client, LogStore& store,
       options_(options),
       core_(options.name, options.initial_members, std::move(state), runtime.GetRandom() | 1),
       change_(runtime) {
+  if (options.may_lack_members) core_.WaitForExistingGroup();
   runtime.Spawn(RunTickLoop());
   runtime.Spawn(RunSendLoop());
   runtime.Spawn(RunWriteLoop());
@@ -37,7 +38,11 @@ CoreDriver::CoreDriver(Runtime& runtime, RpcClient& rpc_client, LogStore& store,
 Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::ConsensusRequest request,
                                                                      TimePoint deadline) {
   NotifyChange();
-  CO_ASSIGN_OR_RETURN(wire::ConsensusReply reply, core_.HandleRequest(request));
+  absl::StatusOr<wire::ConsensusReply> result = core_.HandleRequest(request);
+  if (GetExpectedRestoreEpoch(result.status())) {
+    co_return RefuseOtherEpoch(request.envelope(), result.status());
+  }
+  CO_ASSIGN_OR_RETURN(wire::ConsensusReply reply, std::move(result));
   while (!core_.IsReplyReady(request, reply)) {
     if (core_.IsDiskFailing() || !co_await WaitForChange(deadline)) {
       co_return absl::UnavailableError(
@@ -46,6 +51,39 @@ Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::Conse
   }
   core_.CompleteReply(request, reply);
   co_return reply;
+}
+
+absl::Status CoreDriver::RefuseOtherEpoch(const wire::Envelope& envelope, absl::Status refusal) {
+  if (!options_.get_accepted_epoch) return refusal;
+  const Ballot ballot = core_.GetAcceptor().GetPromisedBallot();
+  // This master had an empty disk when it became a member of that group, so this is an old one.
+  if (envelope.is_restore_accepted() && envelope.restore_epoch() > GetRestoreEpoch(ballot) &&
+      options_.request_restart && !std::exchange(is_superseded_, true)) {
+    spdlog::error(
+        "this disk is from before an accepted restore; moving its state to superseded-{} and "
+        "joining the group: name={}",
+        GetRestoreEpoch(ballot), options_.name);
+    options_.request_restart(RecoveredState{.promised_ballot = ballot, .is_superseded = true});
+  }
+  if (core_.IsReplaying()) {
+    return absl::UnavailableError("master is replaying its log: name=" + options_.name);
+  }
+  return WithAcceptedEpoch(std::move(refusal), options_.get_accepted_epoch());
+}
+
+bool CoreDriver::IsRestoreAccepted() const {
+  const uint64_t epoch = GetRestoreEpoch(core_.GetAcceptor().GetPromisedBallot());
+  return epoch != 0 && options_.get_accepted_epoch && options_.get_accepted_epoch() == epoch;
+}
+
+void CoreDriver::HandleEpochRefusal(const std::string& name, const absl::Status& refusal) {
+  // A restore of a state from before this group's acceptance may be an attempt that the operator
+  // gave up before that. It supersedes this group only once it has been accepted.
+  if (IsRestoreAccepted() &&
+      GetAcceptedEpoch(refusal).value_or(UINT64_MAX) < options_.get_accepted_epoch()) {
+    return;
+  }
+  core_.HandleEpochRefusal(name, GetExpectedRestoreEpoch(refusal).value_or(0));
 }
 
 Duration CoreDriver::GetTickInterval() const {
@@ -58,6 +96,7 @@ wire::Envelope CoreDriver::MakeEnvelopeFor(const Member& recipient) const {
   wire::Envelope envelope = MakeEnvelope(options_.cluster_id);
   envelope.set_recipient_name(recipient.name);
   envelope.set_restore_epoch(GetRestoreEpoch(core_.GetAcceptor().GetPromisedBallot()));
+  envelope.set_is_restore_accepted(IsRestoreAccepted());
   return envelope;
 }
 
@@ -154,7 +193,7 @@ Task<> CoreDriver::SendRequest(OutgoingRequest outgoing) {
       std::exchange(reported_refusals_[name], status) != status) {
     spdlog::error("master refuses consensus requests: name={} cause={}", name, status.ToString());
   }
-  if (!status.ok()) core_.HandleEpochRefusal(name, GetExpectedRestoreEpoch(status));
+  if (!status.ok()) HandleEpochRefusal(name, status);
   core_.HandleReply(name, outgoing.tag, reply.ok() ? &*reply : nullptr);
   NotifyChange();
 }

@@ -43,6 +43,11 @@ class CoreDriver {
   absl::Status MakeNotLeaderError() const;
 
  private:
+  // Completes the core's `refusal` of a request from another restore epoch.
+  absl::Status RefuseOtherEpoch(const wire::Envelope& envelope, absl::Status refusal);
+  void HandleEpochRefusal(const std::string& name, const absl::Status& refusal);
+  bool IsRestoreAccepted() const;
+
   Task<> RunTickLoop();
   Task<> RunSendLoop();
   Task<> RunWriteLoop();
@@ -60,6 +65,7 @@ class CoreDriver {
   ConditionVariable change_;
   // Set at each tick. A follower that needs the commit index sooner gets it with a read vote.
   bool is_commit_announcement_due_ = false;
+  bool is_superseded_ = false;
   bool has_written_since_probe_ = false;
 
   // What was last logged, so that only changes are.

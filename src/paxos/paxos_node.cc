@@ -70,6 +70,10 @@ PaxosNode::~PaxosNode() = default;
 Task<absl::Status> PaxosNode::Start() {
   CO_RETURN_IF_ERROR(paxos::ValidateMembers(options_.initial_members));
   CO_RETURN_IF_ERROR(co_await disk_->CreateDirectory(paxos::kDirectoryPath));
+  if (options_.recovered_state && options_.recovered_state->is_superseded) {
+    const Ballot ballot = std::exchange(options_.recovered_state, std::nullopt)->promised_ballot;
+    CO_RETURN_IF_ERROR(co_await paxos::MoveSupersededState(*disk_, paxos::GetRestoreEpoch(ballot)));
+  }
   CO_ASSIGN_OR_RETURN(paxos::StoredState state,
                       co_await paxos::LoadStoredState(runtime_, *disk_, options_.cluster_id,
                                                       options_.name, &state_machine_));

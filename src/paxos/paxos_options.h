@@ -37,8 +37,15 @@ struct PaxosOptions {
   // owner must then destroy the node and the state machine, and start them again.
   std::function<bool()> can_hold_second_state = [] { return true; };
   paxos::RestartCallback request_restart;
+  // The last restore epoch that an operator has accepted, according to the state machine. If it is
+  // set, a master yields only to a restore that can follow its own, and one that an accepted
+  // restore has superseded calls `request_restart` to join it.
+  std::function<uint64_t()> get_accepted_epoch;
   // The argument of the `request_restart` call that has caused this start.
   std::optional<paxos::RecoveredState> recovered_state;
+  // `initial_members` come from a file, which can be from before a growth of the group. An empty
+  // master then lets the other members reach it before it proposes a new group.
+  bool may_lack_members = false;
 };
 
 }  // namespace rackfs

@@ -123,6 +123,7 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .listen_address = config.listen_address,
           .cluster_id = config.cluster_id,
           .initial_members = config.masters,
+          .may_lack_members = true,
           .data_directory = config.directories.front(),
           .use_encryption = config.encryption,
           .descriptor_limit = GetDescriptorLimit(),

@@ -42,6 +42,11 @@ ConsensusCore::ConsensusCore(std::string name, std::vector<Member> initial_membe
   ScheduleElection(0);
 }
 
+void ConsensusCore::WaitForExistingGroup() {
+  if (acceptor_.GetIntegrity() != wire::INTEGRITY_EMPTY) return;
+  ScheduleElection(kElectionTimeoutTicks + kElectionJitterTicks);
+}
+
 void ConsensusCore::Tick() {
   ++tick_;
   TickCommitIndex();
@@ -77,6 +82,7 @@ absl::StatusOr<wire::ConsensusReply> ConsensusCore::HandleRequest(
   }
   switch (request.body_case()) {
     case wire::ConsensusRequest::kPreVote: {
+      has_seen_entries_ |= request.pre_vote().log().last().index() > 0;
       wire::ConsensusReply reply = acceptor_.MakeReply();
       reply.set_is_granted(ShouldGrantPreVote(request));
       return reply;
@@ -250,6 +256,11 @@ bool ConsensusCore::IsPreparing() const {
 
 bool ConsensusCore::ShouldGrantPreVote(const wire::ConsensusRequest& request) const {
   const std::string& name = request.sender().name();
+  // The configuration of an empty master can list only a part of a group that has grown.
+  if (has_seen_entries_ && acceptor_.GetIntegrity() == wire::INTEGRITY_EMPTY &&
+      request.pre_vote().log().last().index() == 0) {
+    return false;
+  }
   if (name == self_.name) return true;
   if (leader_ || (tick_ < follow_end_tick_ && name != followed_name_)) return false;
   wire::LogSpan suffix;

@@ -27,6 +27,10 @@ class ConsensusCore {
   ConsensusCore(const ConsensusCore&) = delete;
   ConsensusCore& operator=(const ConsensusCore&) = delete;
 
+  // Defers the first election of an empty master by the longest pause between the requests of the
+  // other members of a running group.
+  void WaitForExistingGroup();
+
   // Must be called kElectionTimeoutTicks times per election timeout.
   void Tick();
 
@@ -126,6 +130,8 @@ class ConsensusCore {
   // Until this tick, pre-votes are granted only to `followed_name_`.
   uint64_t follow_end_tick_ = 0;
   std::string followed_name_;
+  // A candidate with log entries has asked for a pre-vote, so the group is not a new one.
+  bool has_seen_entries_ = false;
   uint64_t election_count_ = 0;
   uint64_t highest_round_ = 0;
   std::map<std::string, uint64_t> boot_ids_;

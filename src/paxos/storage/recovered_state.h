@@ -12,6 +12,8 @@ namespace rackfs::paxos {
 struct RecoveredState {
   Ballot promised_ballot;
   LogPosition last_position;
+  // The group has accepted a later restore, so the master moves this state away and starts empty.
+  bool is_superseded = false;
 };
 
 // The argument is nullopt if the master is unrecovered.

@@ -31,6 +31,23 @@ Task<absl::StatusOr<std::vector<std::string>>> ListDataFiles(Disk& disk) {
   co_return paths;
 }
 
+Task<absl::Status> MoveSupersededState(Disk& disk, uint64_t restore_epoch) {
+  const std::string parent = absl::StrFormat("superseded-%d", restore_epoch);
+  const std::string directory = absl::StrFormat("%s/%s", parent, kDirectoryPath);
+  CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(parent));
+  CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(directory));
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await disk.ListDirectory(kDirectoryPath));
+  for (const DirectoryEntry& entry : entries) {
+    const std::string path = absl::StrFormat("%s/%s", kDirectoryPath, entry.name);
+    if (path == kReservePath) continue;
+    CO_RETURN_IF_ERROR(co_await disk.RenameFile(path, absl::StrFormat("%s/%s", parent, path)));
+  }
+  for (const std::string& path : {directory, parent, std::string(".")}) {
+    CO_RETURN_IF_ERROR(co_await disk.SyncDirectory(path));
+  }
+  co_return co_await disk.SyncDirectory(kDirectoryPath);
+}
+
 Task<absl::Status> WriteManifest(Disk& disk, Manifest manifest) {
   wire::Manifest encoded;
   encoded.set_format_version(kFormatVersion);

@@ -27,6 +27,10 @@ std::string GetSnapshotPath(uint64_t file_id);
 // Returns the paths of all segments and snapshots, live or not.
 Task<absl::StatusOr<std::vector<std::string>>> ListDataFiles(Disk& disk);
 
+// Moves all files to "superseded-EPOCH/paxos", which leaves the directory of an empty master. After
+// an interruption, it is that of a damaged one.
+Task<absl::Status> MoveSupersededState(Disk& disk, uint64_t restore_epoch);
+
 struct Manifest {
   struct Segment {
     uint64_t file_id = 0;

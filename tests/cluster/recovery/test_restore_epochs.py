@@ -1,0 +1,68 @@
+"""A master returns with a disk from another restore epoch."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+from test_backup_data import TOPOLOGY, create_backup
+from test_master_recovery import empty_data_directories
+from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
+
+
+def kill_nodes(cluster, **fields):
+    cluster.signal_nodes(**fields)
+    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes(**fields)))
+
+
+@pytest.mark.parametrize("rack_count", [4, 5])
+def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(cluster, rack_count):
+    cluster.start_nodes(f"--racks={rack_count}", "--chunkservers-per-rack=1")
+    survivor, faulty, absent, *others = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    save_disks([faulty])
+    empty_data_directories([faulty, absent, *others])
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
+    start_nodes_except(cluster)
+    cluster.run_command("accept-restore")
+    cluster.write_file("/file", b"content")
+    cluster.run_command("wait-healthy")
+    kill_nodes(cluster)
+    roll_back_disks([faulty])
+
+    start_nodes_except(cluster, cluster.get_nodes(rack=absent.rack))
+
+    cluster.run_command("mkdir", "/directory")
+    assert cluster.read_file("/file") == b"content"
+    assert (Path(faulty.data_directory) / "superseded-0/paxos/manifest").exists()
+
+
+def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    masters = cluster.get_nodes(role="master")
+    create_backup(cluster, "backup")
+
+    def seed_master(master, *options):
+        empty_data_directories(masters)
+        cluster.run_command("master-state", "restore", cluster.directory / "backup", *options,
+                            "--config", master.config_file)
+        start_nodes_except(cluster)
+
+    cluster.stop_nodes()
+    seed_master(masters[-1], "--min-restore-epoch", int(time.time()) + 86400)
+    wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+    cluster.stop_nodes()
+    save_disks(masters[-1:])
+    seed_master(masters[0])
+    cluster.run_command("accept-restore")
+    cluster.run_command("mkdir", "/before")
+    kill_nodes(cluster, name=masters[-1].name)
+    roll_back_disks(masters[-1:])
+
+    start_nodes_except(cluster)
+    time.sleep(3)
+
+    cluster.run_command("mkdir", "/after")
+    assert not cluster.get_report("status")["freeze_reason"]
