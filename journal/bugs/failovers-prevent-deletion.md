@@ -10,6 +10,7 @@
 
 **Rejected.** A logged time would also outlast restarts, but a jump of the clocks could then shorten the delay.
 
-**What remains.** A master that has run for less than the delay deletes nothing as leader.
+**Restarts (N63).** In 0.4.0, a master that had run for less than the delay deleted nothing as leader, so restarts of each master in turn freed no space. Confirmed masters now exchange their samples as ages, dated by their arrival, which can only lengthen the delay.
+A master adopts no index that it has not applied, because a rollback could reuse it. `HistoryConfirmationTest.RestartsOfSingleMastersNeitherPostponeNorShortenADeletion` shows it, and the original script passes.
 
 **Test.** `ControlTest.FailoversNeitherRestartNorShortenTheDeletionDelay` failed before the fix.

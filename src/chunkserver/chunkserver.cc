@@ -74,10 +74,7 @@ void PublishStatus(ServerContext& server) {
   heartbeat.set_is_link_busy(server.link_load_monitor.IsBusy());
   heartbeat.set_is_uplink_busy(estimate.IsUplinkBusy());
   heartbeat.set_has_findings(server.findings.HasFindings());
-  server.fence.FillReport(heartbeat);
-  const proto::LeaderStamp& stored_stamp = GetStoredFenceState(server).highest_stamp();
-  heartbeat.mutable_stored_stamp()->set_epoch(stored_stamp.epoch());
-  heartbeat.mutable_stored_stamp()->set_backup_unix_ms(stored_stamp.backup_unix_ms());
+  ReportStamps(server, heartbeat);
   heartbeat.set_client_read_bytes(server.client_reads.GetBytes());
   heartbeat.set_client_write_bytes(server.client_writes.GetBytes());
   heartbeat.set_repair_bytes(server.repair_writes.GetBytes());

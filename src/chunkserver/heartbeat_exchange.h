@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <string>
 #include <utility>
 
 #include "common/clock.h"
@@ -69,10 +71,21 @@ class HeartbeatExchange {
     return std::exchange(stamp_, std::nullopt);
   }
 
+  // Passes GetRegistrationRequest::master_addresses to the heartbeat thread.
+  void AddMasterAddress(std::string address) {
+    const MutexLock lock(mutex_);
+    master_addresses_.insert(std::move(address));
+  }
+  std::set<std::string> TakeMasterAddresses() {
+    const MutexLock lock(mutex_);
+    return std::exchange(master_addresses_, {});
+  }
+
  private:
   Mutex mutex_;
   PublishedStatus status_ ABSL_GUARDED_BY(mutex_);
   std::optional<proto::LeaderStamp> stamp_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> master_addresses_ ABSL_GUARDED_BY(mutex_);
   MasterView master_view_ ABSL_GUARDED_BY(mutex_);
 };
 

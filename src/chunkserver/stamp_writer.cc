@@ -13,8 +13,6 @@ Task<> PersistFence(ServedDisk& disk) {
   (co_await disk.fence_file.PersistState()).IgnoreError();
 }
 
-}  // namespace
-
 const proto::FenceState& GetStoredFenceState(const ServerContext& server) {
   const proto::FenceState* newest_state = &proto::FenceState::default_instance();
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
@@ -22,6 +20,28 @@ const proto::FenceState& GetStoredFenceState(const ServerContext& server) {
     if (IsOlderState(*newest_state, state)) newest_state = &state;
   }
   return *newest_state;
+}
+
+}  // namespace
+
+void ReportStamps(const ServerContext& server, proto::Heartbeat& heartbeat) {
+  server.fence.FillReport(heartbeat);
+  if (heartbeat.has_highest_stamp()) {
+    // Only a recovery needs the lists, and reads them from the registration.
+    proto::LeaderStamp& stamp = *heartbeat.mutable_highest_stamp();
+    stamp.clear_proposer_first_log_indexes();
+    stamp.clear_proposer_boot_ids();
+    auto& key_ids = *stamp.mutable_revoked_key_ids();
+    if (!key_ids.empty()) key_ids.erase(key_ids.begin(), key_ids.end() - 1);
+  }
+  const proto::LeaderStamp& stamp = GetStoredFenceState(server).highest_stamp();
+  proto::Heartbeat::StoredStamp& stored_stamp = *heartbeat.mutable_stored_stamp();
+  stored_stamp.set_epoch(stamp.epoch());
+  stored_stamp.set_backup_unix_ms(stamp.backup_unix_ms());
+  stored_stamp.set_ballot_round(stamp.ballot_round());
+  if (!stamp.revoked_key_ids().empty()) {
+    stored_stamp.set_last_revoked_key_id(*stamp.revoked_key_ids().rbegin());
+  }
 }
 
 void StampWriter::StoreLatestStamp() {

@@ -4,8 +4,8 @@
 
 namespace rackfs {
 
-// Returns the newest fence state that a disk of `server` has synced.
-const proto::FenceState& GetStoredFenceState(const ServerContext& server);
+// Sets `highest_stamp` and `stored_stamp` of `heartbeat`.
+void ReportStamps(const ServerContext& server, proto::Heartbeat& heartbeat);
 
 // Accepts the stamps of heartbeat replies, and keeps the highest stamp on stable storage, where it
 // reveals a later rollback of the masters. It syncs at most once a second, to the disks in turn.

@@ -152,4 +152,10 @@ Task<absl::StatusOr<LogIndex>> CommandLog::ProposeCommand(proto::ClusterCommand 
   return ProposeInternalCommand(std::move(envelope));
 }
 
+Task<absl::Status> CommandLog::RevokeKeys(std::vector<uint64_t> key_ids) {
+  proto::Command command;
+  command.mutable_revoke_keys()->mutable_key_ids()->Add(key_ids.begin(), key_ids.end());
+  co_return (co_await ProposeInternalCommand(std::move(command))).status();
+}
+
 }  // namespace rackfs

@@ -43,6 +43,9 @@ class CommandLog : public MasterContext {
   bool HasClientState() const override;
   bool HasStorageRules() const override { return state_.GetStorageRuleVersion() != 0; }
 
+  std::span<const uint64_t> GetRevokedKeyIds() const override { return state_.GetRevokedKeyIds(); }
+  Task<absl::Status> RevokeKeys(std::vector<uint64_t> key_ids) override;
+
   uint64_t GetClientRequestCount() const override;
 
   // Makes a request count again at each GetClientRequestCount() until the result is destroyed. Its

@@ -154,11 +154,7 @@ Task<> ExpiryManager::MaintainNamespace() {
     maintenance.set_file_trash_lifetime_ms(
         is_lifetime_logged ? 0 : ToMilliseconds(settings_.trash_lifetime));
     maintenance.set_staging_lifetime_ms(GetEffectiveLifetimeMs(settings_.staging_lifetime));
-    LogIndex replicated_index = log_.GetLog().GetAppliedIndex();
-    for (const MemberStatus& member : log_.GetLog().GetMemberStatuses()) {
-      replicated_index = std::min(replicated_index, member.stored_commit_index);
-    }
-    maintenance.set_replicated_log_index(replicated_index);
+    maintenance.set_replicated_log_index(log_.GetLog().GetMinStoredCommitIndex());
     const bool is_paused = !log_.GetState().GetMemoryBudget(memory_limits_).CanCompleteCopies();
     if (is_paused && !maintenance.is_copying_paused()) {
       spdlog::error(

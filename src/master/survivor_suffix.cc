@@ -30,6 +30,24 @@ StampEvidence ClassifyStamp(const proto::LeaderStamp& stamp, uint64_t history_id
   return ballot > last_ballot ? StampEvidence::kLaterBallot : StampEvidence::kNoLaterBallot;
 }
 
+// Returns the index up to which the survivor's log equals that of the later leader of `stamp`. A
+// process appends two different entries at one index only with another proposer between them, so
+// the first difference of the logs is one of their proposers.
+LogIndex FindLastChosenIndex(const MasterDirectoryInfo& info, const proto::LeaderStamp& stamp) {
+  const auto& first_indexes = stamp.proposer_first_log_indexes();
+  LogIndex index = info.commit_log_index;
+  for (const uint64_t boot_id : info.uncommitted_boot_ids) {
+    const auto count = std::ranges::upper_bound(first_indexes, index + 1) - first_indexes.begin();
+    if (index + 1 >= stamp.first_log_index() || count == 0 ||
+        count > stamp.proposer_boot_ids_size() ||
+        stamp.proposer_boot_ids(static_cast<int>(count - 1)) != boot_id) {
+      break;
+    }
+    ++index;
+  }
+  return index;
+}
+
 // Leaves `stamp` empty unless `server` answers. Reference parameters must outlive the call.
 Task<> FetchStamp(Runtime& runtime, RpcClient& rpc_client, const ServerRecord& server,
                   proto::LeaderStamp& stamp) {
@@ -54,8 +72,8 @@ Task<std::vector<proto::LeaderStamp>> FetchStamps(Runtime& runtime, RpcClient& r
 
 }  // namespace
 
-Task<absl::StatusOr<SuffixPolicy>> ChooseSuffixPolicy(Runtime& runtime, RpcClient& rpc_client,
-                                                      Disk& disk, PaxosOptions options) {
+Task<absl::StatusOr<LogIndex>> FindLastKeptIndex(Runtime& runtime, RpcClient& rpc_client,
+                                                 Disk& disk, PaxosOptions options) {
   MetadataState state;
   CO_ASSIGN_OR_RETURN(const MasterDirectoryInfo info,
                       co_await LoadCommittedState(runtime, disk, std::move(options), state));
@@ -65,17 +83,22 @@ Task<absl::StatusOr<SuffixPolicy>> ChooseSuffixPolicy(Runtime& runtime, RpcClien
   const auto get_evidence = [&](const proto::LeaderStamp& stamp) {
     return ClassifyStamp(stamp, cluster.GetHistoryId(), info.last_ballot);
   };
-  if (std::ranges::count(stamps, StampEvidence::kLaterBallot, get_evidence) > 0) {
-    spdlog::warn(
-        "the cluster continued without this master, so its uncommitted log entries are discarded: "
-        "entry_count={}",
-        entry_count);
-    co_return SuffixPolicy::kDiscard;
+  std::optional<LogIndex> chosen_index;
+  for (const proto::LeaderStamp& stamp : stamps) {
+    if (get_evidence(stamp) != StampEvidence::kLaterBallot) continue;
+    chosen_index = std::max(chosen_index.value_or(0), FindLastChosenIndex(info, stamp));
   }
-  if (IsServerQuorum(cluster.GetServers(), [&](ServerIndex index) {
+  if (chosen_index) {
+    spdlog::warn(
+        "the cluster continued without this master, so only the uncommitted log entries that its "
+        "successors had are kept: entry_count={} discarded_count={}",
+        entry_count, info.last_log_index - *chosen_index);
+    co_return *chosen_index;
+  }
+  if (IsServerQuorum(cluster.GetServers(), cluster.GetChunks(), [&](ServerIndex index) {
         return get_evidence(stamps[index]) == StampEvidence::kNoLaterBallot;
       })) {
-    co_return SuffixPolicy::kKeep;
+    co_return info.last_log_index;
   }
   co_return absl::FailedPreconditionError(absl::StrFormat(
       "the log ends with uncommitted entries, and too few chunkservers show whether a later leader "

@@ -8,12 +8,13 @@ namespace rackfs {
 // with the entries after its commit index. They may be acknowledged, or a later leader may have
 // replaced them and deleted their bytes, so this reads the stamps of the listed chunkservers:
 //
-// - kDiscard if one has a later ballot of the survivor's group;
-// - kKeep if a server quorum has no later ballot;
+// - if one has a later ballot of the survivor's group, the entries in that leader's log are kept;
+// - if a server quorum has no later ballot, all are kept;
 // - otherwise FailedPrecondition.
 //
-// `rpc_client` must hold the cluster key. Reference parameters must outlive the call.
-Task<absl::StatusOr<SuffixPolicy>> ChooseSuffixPolicy(Runtime& runtime, RpcClient& rpc_client,
-                                                      Disk& disk, PaxosOptions options);
+// Returns the index of the last kept entry. `rpc_client` must hold the cluster key. Reference
+// parameters must outlive the call.
+Task<absl::StatusOr<LogIndex>> FindLastKeptIndex(Runtime& runtime, RpcClient& rpc_client,
+                                                 Disk& disk, PaxosOptions options);
 
 }  // namespace rackfs

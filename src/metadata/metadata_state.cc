@@ -48,6 +48,10 @@ absl::Status ApplyMasterCommand(Tables& tables, const proto::Command& command,
     tables.teams.SetSnapshotCharges(command.set_snapshot_charges());
     return absl::OkStatus();
   }
+  if (command.has_revoke_keys()) {
+    for (const uint64_t id : command.revoke_keys().key_ids()) tables.teams.RepeatRevocation(id);
+    return absl::OkStatus();
+  }
   if (command.has_update_delegation_groups()) {
     const proto::UpdateDelegationGroups& update = command.update_delegation_groups();
     tables.delegation_groups.insert(update.added_groups().begin(), update.added_groups().end());
@@ -231,6 +235,10 @@ size_t MetadataState::CountSessionResources(SessionId session_id) const {
 
 std::vector<SessionId> MetadataState::ListSessionIds() const {
   return tables_->sessions.ListSessionIds();
+}
+
+std::span<const uint64_t> MetadataState::GetRevokedKeyIds() const {
+  return tables_->teams.GetRevokedKeyIds();
 }
 
 const absl::btree_set<uint32_t>& MetadataState::GetDelegationGroups() const {

@@ -101,6 +101,9 @@ class MetadataState : public StateMachine {
   // In ascending order.
   std::vector<SessionId> ListSessionIds() const;
 
+  // See TeamTable::GetRevokedKeyIds().
+  std::span<const uint64_t> GetRevokedKeyIds() const;
+
   // See proto::UpdateDelegationGroups. Installing a snapshot invalidates the reference.
   const absl::btree_set<uint32_t>& GetDelegationGroups() const;
 

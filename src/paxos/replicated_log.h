@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -102,6 +103,15 @@ class ReplicatedLog {
 
   // The current members. Reachability and progress are known only on the leader.
   virtual std::vector<MemberStatus> GetMemberStatuses() const = 0;
+
+  // Every member has stored a commit index of at least this. Zero on a follower.
+  LogIndex GetMinStoredCommitIndex() const {
+    LogIndex index = GetAppliedIndex();
+    for (const MemberStatus& member : GetMemberStatuses()) {
+      index = std::min(index, member.stored_commit_index);
+    }
+    return index;
+  }
 
   // Replaces the member `old_name` through the log, once `new_member` has caught up. An empty
   // `old_name` only adds, and an empty `new_member.name` only removes. Idempotent, but a

@@ -19,13 +19,8 @@ TIMEOUT_SECONDS = 600
 
 # These show their bug in every run.
 DETERMINISTIC_SCRIPTS = [
-    "drained_racks_block_the_server_quorum.py",
-    "formatted_masters_of_a_grown_group_start_a_new_cluster.py",
-    "latest_backup_needs_the_discard_option.py",
     "legacy_chunk_hides_its_intact_blocks.py",
     "mirror_copies_every_snapshot_in_full.py",
-    "restore_on_new_hosts_finds_no_chunkserver.py",
-    "server_quorum_ignores_zones.py",
 ]
 
 # These depend on a race or on the speed of the machine, so they can pass.
@@ -40,9 +35,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",
-    "recover_misjudges_uncommitted_entries.py",
-    "recover_misjudges_uncommitted_entries.py refused",
-    "restarts_of_masters_postpone_deletion.py",
     "slow_link_stalls_encoding.py",
     "uploads_starve_repair.py",
     "writer_stays_on_slow_link.py",

@@ -6,12 +6,13 @@ A test is not strict if its bug depends on the timing of an election or of a bac
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
-from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
+from test_server_quorum import start_nodes_except
 from test_upgrade import get_release_binary
 
 pytestmark = pytest.mark.known_bug
@@ -71,64 +72,6 @@ def check_content(cluster, path, expected_content):
     check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluster):
-    cluster.start_nodes(*TOPOLOGY)
-    masters = cluster.get_nodes(role="master")
-    cluster.run_command(*get_backup_command(cluster))
-
-    def seed_master(master, *options):
-        cluster.run_command("master-state", "restore", cluster.directory / "backup", *options,
-                            "--config", master.config_file)
-
-    cluster.stop_nodes()
-    empty_disks(masters)
-    seed_master(masters[-1], "--min-restore-epoch", int(time.time()) + 86400)
-    save_disks(masters[-1:])
-    empty_disks(masters)
-    seed_master(masters[0])
-    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
-    cluster.run_command("accept-restore")
-    cluster.run_command("mkdir", "/before")
-    kill_nodes(cluster, name=masters[-1].name)
-    roll_back_disks(masters[-1:])
-
-    start_nodes_except(cluster)
-    time.sleep(3)
-
-    result = cluster.try_command("mkdir", "/after", "--timeout=4s")
-    check_promise(result.returncode == 0, f"the accepted group refused a mkdir: {result.stderr}")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_five_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(cluster):
-    cluster.start_nodes("--racks=5", "--chunkservers-per-rack=1")
-    survivor, faulty, absent = cluster.get_nodes(role="master")[:3]
-    cluster.stop_nodes()
-    save_disks([faulty])
-    recover_from_survivor(cluster, survivor)
-    cluster.run_command("wait-healthy")
-    kill_nodes(cluster)
-    roll_back_disks([faulty])
-
-    start_nodes_except(cluster, cluster.get_nodes(rack=absent.rack))
-
-    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
-    check_promise(result.returncode == 0, f"four masters refused a mkdir: {result.stderr}")
-
-
-# It passes with --masters=6.
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_five_masters_restart_without_a_zone(cluster):
-    cluster.start_nodes("--racks=6", "--zones=3", "--chunkservers-per-rack=1", "--masters=5")
-    kill_nodes(cluster)
-
-    start_nodes_except(cluster, cluster.get_nodes(zone="zone1"))
-
-    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
-    check_promise(result.returncode == 0, f"two zones refused a mkdir: {result.stderr}")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(cluster):
     cluster.start_nodes(*TOPOLOGY)
@@ -181,13 +124,19 @@ def test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired(cluster):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_key_stays_revoked_after_a_restore(cluster, tmp_path):
+def test_key_stays_revoked_after_65_revocations_and_a_restore(cluster, tmp_path):
     cluster.start_nodes(*TOPOLOGY)
     cluster.run_command("team", "add", "video", "--client-config", tmp_path / "revoked")
     [key_id] = cluster.get_report("team", "list", "video")[0]["key_ids"]
     cluster.run_command("team", "key", "create", "video", "--client-config", tmp_path / "current")
     cluster.run_command(*get_backup_command(cluster))
     cluster.run_command("team", "key", "revoke", "video", "--id", key_id)
+    for number in range(64):
+        cluster.run_command("team", "add", f"team{number}", "--client-config", tmp_path / "other")
+        (tmp_path / "other").unlink()
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda number: cluster.run_command("team", "remove", f"team{number}"),
+                      range(64)))
 
     restore_backup(cluster)
 

@@ -48,6 +48,9 @@ Task<> HeartbeatSender::SendHeartbeats() {
                              settings.heartbeat_interval + settings.stall_timeout);
     const std::string datagram =
         keys_.Sign(SignaturePurpose::kHeartbeat, heartbeat.SerializeAsString());
+    for (const Address& address : exchange_.TakeMasterAddresses()) {
+      master_addresses_.insert(address);
+    }
     for (const Address& address : master_addresses_) socket->Send(address, datagram);
     WarnIfUnanswered();
     // The jitter separates the heartbeats of servers that started together.

@@ -127,6 +127,9 @@ Reply<proto::GetRegistrationResponse> GetRegistration(
         request.header.time_unix_ms() -
         ToMilliseconds(server.runtime.GetTime().time_since_epoch()));
   }
+  for (const Address& address : request.header.master_addresses()) {
+    server.exchange.AddMasterAddress(address);
+  }
   proto::GetRegistrationResponse response;
   response.set_name(server.options.name);
   response.set_rack(server.options.rack);

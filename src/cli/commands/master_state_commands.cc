@@ -99,7 +99,7 @@ class MasterStateTool {
     // Each chunkserver needs a connection.
     RaiseDescriptorLimit();
     const auto choose_policy = [&] {
-      return ChooseSuffixPolicy(runtime_, rpc_client_, *disk, options_);
+      return FindLastKeptIndex(runtime_, rpc_client_, *disk, options_);
     };
     return FinishRestore(RestoreFromSurvivor(runtime_, *disk, options_, allow_damage,
                                              policy ? SuffixChoice(*policy) : choose_policy,

@@ -92,10 +92,25 @@ Task<absl::Status> ClusterController::WaitForBackupStamp() {
   co_return co_await history_confirmer_->WaitForBackupStamp(*term);
 }
 
+bool ClusterController::IsLeaderStampPending() {
+  UpdateTerm();
+  return history_confirmer_->IsLeaderStampPending();
+}
+
+Task<absl::Status> ClusterController::WaitForLeaderStamp() {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await history_confirmer_->WaitForLeaderStamp(*term);
+}
+
+Task<absl::Status> ClusterController::WaitForRevocationStamp() {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<LeaderTerm> term, GetTerm());
+  co_return co_await history_confirmer_->WaitForRevocationStamp(*term);
+}
+
 Task<> ClusterController::FollowLeadership() {
   while (true) {
-    deletion_delay_tracker_.RecordAppliedIndex(runtime_.GetTime(),
-                                               master_.GetLog().GetAppliedIndex());
+    liveness_.GetDeletionDelayTracker().RecordAppliedIndex(runtime_.GetTime(),
+                                                           master_.GetLog().GetAppliedIndex());
     UpdateTerm();
     history_confirmer_->UpdateEvidence(term_.get());
     std::erase_if(ended_terms_, [](const std::shared_ptr<LeaderTerm>& term) {
@@ -115,7 +130,7 @@ void ClusterController::UpdateTerm() {
   if (const std::optional<Leadership> leadership = master_.GetLog().GetLeadership()) {
     term_ = std::make_shared<LeaderTerm>(
         ControlEnvironment{runtime_, rpc_client_, master_, liveness_, bandwidths_, settings_,
-                           deletion_delay_tracker_},
+                           liveness_.GetDeletionDelayTracker()},
         *leadership);
     master_.SetClusterObserver(term_.get());
   }

@@ -12,7 +12,6 @@
 #include "common/identifiers.h"
 #include "common/settings.h"
 #include "master/control/control_settings.h"
-#include "master/control/inventory/deletion_delay_tracker.h"
 #include "master/control/master_context.h"
 #include "proto/administration.pb.h"
 #include "rpc/rpc_client.h"
@@ -71,6 +70,9 @@ class ClusterController {
   // See HistoryConfirmer.
   Task<absl::Status> AcceptRestore(proto::AdministrationRequest::AcceptRestore request);
   Task<absl::Status> WaitForBackupStamp();
+  bool IsLeaderStampPending();
+  Task<absl::Status> WaitForLeaderStamp();
+  Task<absl::Status> WaitForRevocationStamp();
 
   // Returns the current term if it is ready.
   absl::StatusOr<std::shared_ptr<LeaderTerm>> GetTerm();
@@ -90,7 +92,6 @@ class ClusterController {
   LivenessMonitor& liveness_;
   const BandwidthSettings bandwidths_;
   const ControlSettings& settings_;
-  DeletionDelayTracker deletion_delay_tracker_{settings_.deletion_delay};
   // Each new drain must count the racks that remain after the earlier ones.
   Semaphore drain_mutex_{runtime_, 1};
   std::shared_ptr<LeaderTerm> term_;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -35,6 +37,11 @@ class MasterContext {
 
   // True while a client session exists, or the files that ended with one still reference chunks.
   virtual bool HasClientState() const = 0;
+
+  // See TeamTable::GetRevokedKeyIds().
+  virtual std::span<const uint64_t> GetRevokedKeyIds() const = 0;
+  // Like ProposeCommand(), for RevokeKeys. Requires feature level 5.
+  virtual Task<absl::Status> RevokeKeys(std::vector<uint64_t> key_ids) = 0;
 
   // True once a directory has had a storage class.
   virtual bool HasStorageRules() const = 0;

@@ -2,19 +2,18 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/server_table.h"
 
 namespace rackfs {
 
-// True if `server` counts toward a server quorum.
-inline bool IsQuorumVoter(const ServerRecord& server) {
-  return !server.is_removed && !server.is_dead;
-}
-
-// True if the servers for which `is_member` holds are a server quorum. Each rack has one vote,
-// which its voters share equally, and a quorum has more than half of the votes. Any two quorums of
-// one table share a server, and with three or more racks a quorum exists without any one rack. A
-// table without voters has no quorum. Calls `is_member` once for each voter, and performs no I/O.
-bool IsServerQuorum(const ServerTable& servers, absl::FunctionRef<bool(ServerIndex)> is_member);
+// True if the servers for which `is_member` holds are a server quorum, which has more than half of
+// the votes. With three or more named zones, each zone has one vote, which its racks share equally.
+// Otherwise each rack has one. The voters of a rack share its part equally; dead, removed and
+// drained servers do not vote. Any two quorums of one state share a server, and a quorum exists
+// without any one of three or more racks or zones. A state without voters has no quorum. Calls
+// `is_member` once for each voter, and performs no I/O.
+bool IsServerQuorum(const ServerTable& servers, const ChunkTable& chunks,
+                    absl::FunctionRef<bool(ServerIndex)> is_member);
 
 }  // namespace rackfs

@@ -9,7 +9,7 @@ namespace {
 
 // Bit N of `member_mask` selects server N.
 bool IsQuorum(const ServerTable& servers, uint32_t member_mask) {
-  return IsServerQuorum(servers,
+  return IsServerQuorum(servers, ChunkTable(),
                         [&](ServerIndex index) { return (member_mask >> index & 1) != 0; });
 }
 
@@ -56,6 +56,27 @@ TEST(ServerQuorumTest, IgnoresDeadAndRemovedServers) {
   servers.PutServer(4, {.name = "4", .rack = "e", .is_removed = true});
   EXPECT_TRUE(IsQuorum(servers, 0b00011));
   EXPECT_FALSE(IsQuorum(servers, 0b11001));
+}
+
+// Server N is alone in its rack, and in the zone that character N of `zones` names.
+bool IsQuorumOfZones(std::string_view zones, uint32_t member_mask) {
+  ServerTable servers;
+  for (ServerIndex index = 0; index < zones.size(); ++index) {
+    const std::string name = std::to_string(index);
+    servers.PutServer(index, {.name = name, .rack = name, .zone = std::string(1, zones[index])});
+  }
+  return IsQuorum(servers, member_mask);
+}
+
+TEST(ServerQuorumTest, ExistsWithoutAZoneThatHasMostRacks) {
+  EXPECT_TRUE(IsQuorumOfZones("bcaaaaaa", 0b11));
+  for (uint32_t mask = 0; mask < 1U << 8; ++mask) {
+    EXPECT_FALSE(IsQuorumOfZones("aaaabbcc", mask) && IsQuorumOfZones("aaaabbcc", ~mask)) << mask;
+  }
+}
+
+TEST(ServerQuorumTest, ExistsWithoutOneRackOfTwoZones) {
+  EXPECT_TRUE(IsQuorumOfZones("baa", 0b110));
 }
 
 TEST(ServerQuorumTest, EmptyTableHasNoQuorum) { EXPECT_FALSE(IsQuorum("", ~0U)); }

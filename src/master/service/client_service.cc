@@ -150,6 +150,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   }
   const SessionId session_id = mutation.session_id();
   const bool opens_session = mutation.has_open_session();
+  const bool revokes_key = mutation.has_revoke_access_key() || mutation.has_remove_team();
   std::optional<proto::SetLock> lock_request;
   if (mutation.has_set_lock()) lock_request = mutation.set_lock();
   const uint64_t commit_bytes = metadata::CountCommittedBytes(mutation);
@@ -167,6 +168,7 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
     WriteAuditRecord(log_.GetState(), principal, *audited_operation, result);
   }
   CO_RETURN_IF_ERROR(response.status());
+  if (opens_session && result.ok()) reply_gate_.RecordNewSession(response->session_id());
   if (lock_request && response->has_conflicting_lock()) {
     *response->mutable_lock_blocker() =
         log_.GetState().FindLockBlocker(caller, session_id, *lock_request);
@@ -174,6 +176,13 @@ Task<absl::StatusOr<Message<proto::MutationResponse>>> ClientService::HandleMuta
   co_await delegations_.RecallDelegations(session_id, *response, permit);
   if (changes_readability && result.ok()) {
     co_await delegations_.RecallUnreadableFiles(std::move(purged_scopes), permit);
+  }
+  if (revokes_key && result.ok()) {
+    CO_RETURN_IF_ERROR(co_await reply_gate_.WaitForRevocationStamp(permit));
+  }
+  // A recovery ends all sessions, and with them the effect of an allocation.
+  if (!result.ok() && !is_allocation && reply_gate_.DelaysRefusals(session_id)) {
+    CO_RETURN_IF_ERROR(co_await reply_gate_.WaitForLeaderStamp(permit));
   }
   if (is_allocation) metadata::MarkAllocationRefusalTransient(*response);
   for (proto::AllocatedChunk& chunk : *response->mutable_chunks())
@@ -236,6 +245,9 @@ Task<absl::StatusOr<Message<proto::BatchResponse>>> ClientService::HandleMutatio
   team_load_.RecordRequests(context.principal.team_id, mutation_count, response.committed_bytes(),
                             0);
   co_await delegations_.RecallDelegations(request.header.session_id(), response, permit);
+  if (reply_gate_.DelaysRefusals(request.header.session_id()) && ReplyGate::HasRefusal(response)) {
+    CO_RETURN_IF_ERROR(co_await reply_gate_.WaitForLeaderStamp(permit));
+  }
   response.set_credit_count(credit_request.GrantCredits());
   response.set_history_version(log_.GetHistoryVersion());
   co_return Message<proto::BatchResponse>{std::move(response)};

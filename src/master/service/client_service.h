@@ -14,6 +14,7 @@
 #include "master/service/credit_allocator.h"
 #include "master/service/mutation_batch.h"
 #include "master/service/mutation_gate.h"
+#include "master/service/reply_gate.h"
 #include "master/service/team_load_tracker.h"
 #include "proto/master.pb.h"
 #include "rpc/fair_queue.h"
@@ -83,6 +84,7 @@ class ClientService {
   FairQueue mutation_queue_;
   FairQueue query_queue_;
   MutationGate mutation_gate_;
+  ReplyGate reply_gate_{log_, controller_};
   TurnScheduler query_scheduler_;
 };
 

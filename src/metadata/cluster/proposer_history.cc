@@ -21,6 +21,21 @@ bool ProposerHistory::IsEvicted(LogIndex log_index) const {
   return proposers_.size() >= kMaxProposerCount && log_index < proposers_.front().first_log_index;
 }
 
+void ProposerHistory::AddToStamp(LogIndex log_index, size_t max_count,
+                                 proto::LeaderStamp& stamp) const {
+  if (log_index + 1 >= stamp.first_log_index()) return;
+  const auto end =
+      std::ranges::lower_bound(proposers_, stamp.first_log_index(), {}, &Proposer::first_log_index);
+  auto begin = end;
+  while (begin != proposers_.begin() && max_count-- > 0) {
+    if ((--begin)->first_log_index <= log_index + 1) break;
+  }
+  for (const Proposer& proposer : std::ranges::subrange(begin, end)) {
+    stamp.add_proposer_first_log_indexes(proposer.first_log_index);
+    stamp.add_proposer_boot_ids(proposer.boot_id);
+  }
+}
+
 void ProposerHistory::EncodeProposers(proto::ClusterSnapshotRecord::Header& header) const {
   for (const Proposer& proposer : proposers_) {
     auto& output = *header.add_proposers();

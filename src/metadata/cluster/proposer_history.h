@@ -6,6 +6,7 @@
 
 #include "common/identifiers.h"
 #include "proto/cluster_snapshot.pb.h"
+#include "proto/common.pb.h"
 
 namespace rackfs {
 
@@ -24,6 +25,10 @@ class ProposerHistory {
 
   // True if `log_index` precedes a history that has reached kMaxProposerCount.
   bool IsEvicted(LogIndex log_index) const;
+
+  // Adds the last `max_count` proposers of the entries after `log_index` and before the stamp's
+  // `first_log_index`.
+  void AddToStamp(LogIndex log_index, size_t max_count, proto::LeaderStamp& stamp) const;
 
   void EncodeProposers(proto::ClusterSnapshotRecord::Header& header) const;
   void DecodeProposers(const proto::ClusterSnapshotRecord::Header& header);

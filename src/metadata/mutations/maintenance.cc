@@ -150,7 +150,7 @@ void MaintainNamespace(Tables& tables, int64_t time_unix_ms,
   for (int64_t count = 0; count < kExpiryBudget; ++count) {
     const std::optional<Principal> key = tables.teams.FindExpiredKey(time_unix_ms);
     if (!key) break;
-    tables.teams.RevokeKey(key->team_id, key->key_id);
+    tables.teams.EraseKey(key->team_id, key->key_id);
   }
   for (int64_t count = 0; count < kExpiryBudget; ++count) {
     const std::optional<InodeSlot> slot = FindExpiredInode(tables, time_unix_ms, command);

@@ -176,6 +176,7 @@ class Loader : public SnapshotLoader {
     tables_->trash_lifetimes = {header.file_trash_lifetime_ms(), header.trash_shortening_unix_ms(),
                                 header.earlier_trash_lifetime_ms()};
     tables_->directory_history.SetStartVersion(header.last_sequence());
+    for (const uint64_t key_id : header.revoked_key_ids()) tables_->teams.RecordRevocation(key_id);
     tables_->delegation_groups.insert(header.delegation_groups().begin(),
                                       header.delegation_groups().end());
     if (header.removal_keys_size() != header.removal_versions_size()) {

@@ -136,6 +136,7 @@ class Reader : public SnapshotReader {
         storage_rule_version_(tables.storage_rule_version),
         trash_lifetimes_(tables.trash_lifetimes),
         delegation_groups_(tables.delegation_groups.begin(), tables.delegation_groups.end()),
+        revoked_key_ids_(tables.teams.GetRevokedKeyIds()),
         removals_(tables.removal_history.GetRemovals()),
         evicted_removal_version_(tables.removal_history.GetEvictedVersion()),
         tree_tracking_(EncodeTreeTracking(tables.tree_tracking)),
@@ -178,6 +179,7 @@ class Reader : public SnapshotReader {
     header.set_earlier_trash_lifetime_ms(trash_lifetimes_.earlier_lifetime_ms);
     header.set_team_count(teams_.size);
     header.mutable_delegation_groups()->Add(delegation_groups_.begin(), delegation_groups_.end());
+    header.mutable_revoked_key_ids()->Add(revoked_key_ids_.begin(), revoked_key_ids_.end());
     for (const auto& [key, version] : removals_) {
       header.add_removal_keys(key);
       header.add_removal_versions(version);
@@ -227,6 +229,7 @@ class Reader : public SnapshotReader {
   uint64_t storage_rule_version_;
   TrashLifetimes trash_lifetimes_;
   std::vector<uint32_t> delegation_groups_;
+  std::vector<uint64_t> revoked_key_ids_;
   std::deque<RemovalHistory::Removal> removals_;
   uint64_t evicted_removal_version_;
   proto::StoredTreeTracking tree_tracking_;

@@ -97,6 +97,26 @@ void TeamTable::SetKeyOptions(TeamId team_id, uint64_t key_id, const proto::KeyO
 }
 
 void TeamTable::RevokeKey(TeamId team_id, uint64_t key_id) {
+  EraseKey(team_id, key_id);
+  if (cluster_.HasFeatureLevel(kFeatureLevel5)) RecordRevocation(key_id);
+}
+
+void TeamTable::RepeatRevocation(uint64_t key_id) {
+  for (const auto& [name, team_id] : ids_by_name_) {
+    if (teams_[team_id].key_ids.contains(key_id)) EraseKey(team_id, key_id);
+  }
+  RecordRevocation(key_id);
+}
+
+void TeamTable::RecordRevocation(uint64_t key_id) {
+  std::erase(revoked_key_ids_, key_id);
+  revoked_key_ids_.push_back(key_id);
+  if (revoked_key_ids_.size() > kMaxRevokedKeyCount) {
+    revoked_key_ids_.erase(revoked_key_ids_.begin());
+  }
+}
+
+void TeamTable::EraseKey(TeamId team_id, uint64_t key_id) {
   key_expiries_.erase({GetKeyOptions({.team_id = team_id, .key_id = key_id}).expiry_time_unix_ms(),
                        team_id, key_id});
   GetMutable(team_id).key_options.erase(key_id);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -77,6 +78,9 @@ class TeamTable {
  public:
   using Teams = CopyOnWriteArray<Team, 16>;
 
+  // The ids must fit into the datagram that answers a heartbeat.
+  static constexpr size_t kMaxRevokedKeyCount = 64;
+
   // `cluster` supplies the feature level, and must outlive the table.
   explicit TeamTable(const ClusterState& cluster) : cluster_(cluster) {}
 
@@ -98,7 +102,16 @@ class TeamTable {
   // Returns default options for a server, and for a key that has none or does not exist.
   const proto::KeyOptions& GetKeyOptions(const Principal& principal) const;
   void SetKeyOptions(TeamId team_id, uint64_t key_id, const proto::KeyOptions& options);
+  // From feature level 5 on, these two add the key to GetRevokedKeyIds(). The second accepts the
+  // key of any team, and one that does not exist.
   void RevokeKey(TeamId team_id, uint64_t key_id);
+  void RepeatRevocation(uint64_t key_id);
+  // Like RevokeKey(), but without that record, because a restored state repeats an expiry.
+  void EraseKey(TeamId team_id, uint64_t key_id);
+  // The last kMaxRevokedKeyCount revoked keys, oldest first. The chunkservers store them, so that
+  // they outlast a restore of the masters.
+  const std::vector<uint64_t>& GetRevokedKeyIds() const { return revoked_key_ids_; }
+  void RecordRevocation(uint64_t key_id);
   // Returns the key that has expired first, if any has by `time_unix_ms`.
   std::optional<Principal> FindExpiredKey(int64_t time_unix_ms) const;
 
@@ -170,6 +183,7 @@ class TeamTable {
   int64_t entry_count_ = 0;
   // The expiry time, team and id of the keys that have one.
   absl::btree_set<std::tuple<int64_t, TeamId, uint64_t>> key_expiries_;
+  std::vector<uint64_t> revoked_key_ids_;
 };
 
 // Returns PermissionDenied unless `caller` is the administrator.

@@ -314,7 +314,12 @@ Task<absl::StatusOr<uint64_t>> StartRestoreEpoch(Runtime& runtime, Disk& disk,
 
 MasterDirectoryInfo DescribeState(const AcceptorState& state) {
   const LogPosition last = state.log.GetLastPosition();
-  return {last.ballot, last.index, state.commit_index, state.integrity == wire::INTEGRITY_DAMAGED};
+  MasterDirectoryInfo info = {last.ballot, last.index, state.commit_index,
+                              state.integrity == wire::INTEGRITY_DAMAGED};
+  for (LogIndex index = state.commit_index + 1; index <= last.index; ++index) {
+    info.uncommitted_boot_ids.push_back(state.log.GetPosition(index).ballot.boot_id);
+  }
+  return info;
 }
 
 }  // namespace
@@ -447,13 +452,14 @@ Task<absl::StatusOr<uint64_t>> RestoreFromSurvivor(Runtime& runtime, Disk& disk,
         "master state is damaged: name=%s last_valid_log_index=%d", options.name, last_index));
   }
   if (last_index > state.acceptor.commit_index) {
-    if (const auto* choose_policy = std::get_if<SuffixPolicyChooser>(&suffix_choice)) {
-      CO_ASSIGN_OR_RETURN(suffix_choice, co_await (*choose_policy)());
+    LogIndex kept_index = state.acceptor.commit_index;
+    if (const auto* find_index = std::get_if<SuffixPolicyChooser>(&suffix_choice)) {
+      CO_ASSIGN_OR_RETURN(kept_index, co_await (*find_index)());
+    } else if (std::get<SuffixPolicy>(suffix_choice) == SuffixPolicy::kKeep) {
+      kept_index = last_index;
     }
     // The new epoch's record then conflicts with the suffix, so its replay removes the suffix.
-    if (std::get<SuffixPolicy>(suffix_choice) == SuffixPolicy::kDiscard) {
-      log.Reset(log.GetPosition(state.acceptor.commit_index), {});
-    }
+    if (kept_index < last_index) log.Reset(log.GetPosition(kept_index), {});
   }
   if (log.GetLastIndex() == 0) {
     co_return absl::FailedPreconditionError(

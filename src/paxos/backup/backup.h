@@ -57,6 +57,8 @@ struct MasterDirectoryInfo {
   LogIndex commit_log_index = 0;
   // The values above describe only the part before the damage.
   bool is_damaged = false;
+  // For each entry after `commit_log_index`, the boot id of its ballot.
+  std::vector<uint64_t> uncommitted_boot_ids;
 };
 
 // Verifies the directory of the stopped master `options.name`.
@@ -85,8 +87,9 @@ Task<absl::StatusOr<uint64_t>> RestoreFromBackup(Runtime& runtime, Disk& backup_
 // What a restore does with the entries after the commit index of a survivor.
 enum class SuffixPolicy : uint8_t { kKeep, kDiscard };
 
-// A policy, or a function that is called for it if the survivor is usable and has such entries.
-using SuffixPolicyChooser = std::function<Task<absl::StatusOr<SuffixPolicy>>()>;
+// A policy, or a function that returns the index of the last entry to keep. That is called if the
+// survivor is usable and has such entries.
+using SuffixPolicyChooser = std::function<Task<absl::StatusOr<LogIndex>>()>;
 using SuffixChoice = std::variant<SuffixPolicy, SuffixPolicyChooser>;
 
 // Restores from the state that `disk` holds. Returns DataLoss if it is damaged, unless

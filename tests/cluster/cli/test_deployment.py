@@ -115,3 +115,57 @@ def test_data_directory_of_newer_version_is_refused_and_unchanged(deployed_clust
 
     assert re.search(r"unknown .*format.* actual(_version)?=2", error)
     assert path.read_bytes() == content
+
+
+def test_backup_is_restored_on_new_hosts_while_the_chunkservers_run(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", CONTENT)
+    backup_path = cluster.directory / "backup"
+    cluster.run_command("master-state", "backup", backup_path,
+                        "--config", cluster.nodes["master1"].config_file)
+    for name in cluster.masters:
+        cluster.remove_node(name)
+    cluster.masters = {}
+    for number in (1, 2, 3):
+        cluster.masters[f"new{number}"] = cluster.racks[f"rack{number}"][0]
+    topology_path = cluster.directory / "topology.toml"
+    topology_path.write_text(cluster.format_topology().replace("[[masters]]",
+                                                               "[[masters]]\nport = 7001"))
+    cluster.run_command("init", topology_path, cluster.config_file.parent, "--masters-lost")
+    for name in cluster.masters:
+        node = cluster.nodes[name] = cluster.load_node(name)
+        Path(node.data_directory).mkdir()
+        action = ("master-state", "restore", backup_path) if name == "new1" else ("format",)
+        cluster.run_command(*action, "--config", node.config_file)
+        cluster.start_node(name)
+
+    cluster.run_command("accept-restore")
+
+    assert cluster.read_file("/file") == CONTENT
+
+
+def test_formatted_half_of_a_grown_group_joins_it_with_the_earlier_files(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", CONTENT)
+    earlier_files = {name: Path(cluster.nodes[name].config_file).read_text()
+                     for name in cluster.masters}
+    network = cluster.racks["rack1"][0].removesuffix("1")
+    for number in (4, 5, 6):
+        cluster.racks[f"rack{number}"] = [f"{network}{number}"]
+        cluster.masters[f"master{number}"] = f"{network}{number}"
+    cluster.apply_topology()
+    for node in (cluster.nodes[f"master{number}"] for number in (4, 5, 6)):
+        cluster.run_command("add-master", node.name, "--address", node.address, "--rack", node.rack)
+    cluster.wait_until_healthy()
+    for name, text in earlier_files.items():
+        node = cluster.nodes[name]
+        cluster.stop_node(name)
+        Path(node.config_file).write_text(text)
+        shutil.rmtree(Path(node.data_directory) / "paxos")
+        cluster.run_command("format", "--config", node.config_file)
+
+    for name in earlier_files:
+        cluster.start_node(name)
+
+    cluster.run_command("mkdir", "/directory")
+    assert cluster.read_file("/file") == CONTENT

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import MIB, generate_bytes, wait_until
+from test_server_quorum import start_nodes_except
 
 
 def count_min_zones(cluster, path):
@@ -87,3 +88,24 @@ def test_zones_that_are_named_in_a_running_cluster_survive_the_destruction_of_on
             cluster.run_command("put", "--overwrite", "-", "/load", stdin=content[:MIB])
         repair.result()
     assert cluster.read_file("/file") == content
+
+
+def test_default_masters_restart_without_a_zone_that_has_half_of_the_racks(cluster):
+    cluster.start_nodes("--racks=4", "--zones=3", "--chunkservers-per-rack=1")
+    cluster.write_file("/file", b"content")
+    assert b"oo few masters" not in cluster.run_command("status")
+    cluster.signal_nodes()
+    wait_until(lambda: all(node.pid is None for node in cluster.get_nodes()))
+
+    start_nodes_except(cluster, cluster.get_nodes(zone="zone1"))
+
+    cluster.run_command("mkdir", "/directory")
+    assert cluster.read_file("/file") == b"content"
+    cluster.run_command("master-state", "backup", cluster.directory / "backup",
+                        "--config", cluster.get_nodes(role="master", zone="zone2")[0].config_file)
+
+
+def test_status_names_the_zone_without_which_five_masters_cannot_restart(cluster):
+    cluster.start_nodes("--racks=6", "--zones=3", "--chunkservers-per-rack=1", "--masters=5")
+
+    assert b"stops if zone zone1 is down" in cluster.run_command("status")

@@ -40,7 +40,7 @@ Task<absl::Status> SeedDirectory(Runtime& runtime, RpcClient& rpc_client, std::s
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Disk> disk, runtime.OpenDisk(directory));
   if (backup_name.empty()) {
     const auto choose_policy = [&] {
-      return ChooseSuffixPolicy(runtime, rpc_client, *disk, options);
+      return FindLastKeptIndex(runtime, rpc_client, *disk, options);
     };
     co_return (co_await RestoreFromSurvivor(runtime, *disk, options, /*allow_damage=*/false,
                                             choose_policy, metadata::BuildRestoreCommand,

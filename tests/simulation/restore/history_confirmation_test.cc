@@ -179,6 +179,25 @@ TEST_F(HistoryConfirmationTest, ClusterReturnsAfterAPowerCutWithoutARackAndAnoth
   EXPECT_OK(WriteText("/new", "text"));
 }
 
+TEST_F(HistoryConfirmationTest, MastersRestartWithoutTheDrainedHalfOfTheRacks) {
+  options_.rack_count = 6;
+  options_.master.control.dead_timeout = 1h;
+  StartCluster(1);
+  for (size_t rack = 3; rack < options_.rack_count; ++rack) {
+    const std::string target = absl::StrCat("rack", rack);
+    for (int count = 0; Drain(target).value().remaining_replicas() > 0; ++count) {
+      ASSERT_LT(count, 100) << target;
+      GetWorld().RunFor(1s);
+    }
+    CutPower(SelectRack(rack));
+  }
+  CutPower(SelectNodes("master"));
+
+  StartNodes(SelectNodes("master"));
+
+  ExpectChangeWithinFailoverBound("/directory");
+}
+
 TEST_F(HistoryConfirmationTest, RestartsOfEveryLeaderNeedNoServerQuorum) {
   options_.master.control.dead_timeout = 1h;
   StartCluster(1);
@@ -289,6 +308,38 @@ TEST_F(HistoryConfirmationTest, StateBeforeTheLastBackupIsAcceptedOnlyWithTheOpt
   RestoreBackup("later");
   ASSERT_OK(AcceptRestore());
   EXPECT_EQ(ReadText("/later"), "text");
+}
+
+TEST_F(HistoryConfirmationTest, LastBackupNeedsNoOptionIfItWasTakenDuringAnAcceptedFreeze) {
+  StartCluster(1);
+  CreateBackup("first");
+  RestoreBackup("first");
+  CreateBackup("last");
+  ASSERT_OK(AcceptRestore());
+
+  RestoreBackup("last");
+
+  EXPECT_OK(AcceptRestore());
+}
+
+TEST_F(HistoryConfirmationTest, RestartsOfSingleMastersNeitherPostponeNorShortenADeletion) {
+  options_.master.control.deletion_delay = 2min;
+  StartCluster(1);
+  ASSERT_OK(client_.RunTask(client_.core->Remove("/data/file", {.purge = true})));
+  const auto restart_masters = [&] {
+    for (ServerNode* master : SelectNodes("master")) {
+      CutPower({master});
+      StartNodes({master});
+      GetWorld().RunFor(10s);
+    }
+  };
+
+  restart_masters();
+  restart_masters();
+  EXPECT_FALSE(ListReplicas(SelectNodes()).empty());
+  restart_masters();
+  restart_masters();
+  EXPECT_TRUE(ListReplicas(SelectNodes()).empty());
 }
 
 }  // namespace

@@ -72,14 +72,60 @@ TEST_F(UnchosenCommitTest, RecoveryAppliesNoRefusedRequest) {
   client_.process->Resume();
   const absl::Status refusal = GetStatus(client_.RunTask(rename.TakeValue(kNoDeadline)).value());
   ASSERT_TRUE(absl::IsAlreadyExists(refusal)) << refusal;
-  // Until a chunkserver has the new stamp, nothing distinguishes the rename from an acknowledged
-  // one.
-  GetWorld().RunFor(2s);
 
   RecoverFrom(*survivor);
   ASSERT_OK(AcceptRestore());
   const absl::Status status = client_.RunTask(client_.core->GetFileInfo("/data/file")).status();
   EXPECT_OK(status);
+}
+
+TEST_F(UnchosenCommitTest, LeaderThatNoChunkserverHasRecordedRefusesNoRepeatedRequest) {
+  StartCluster(1);
+  StopFollowers();
+  const auto rename =
+      StartTask(client_.process->GetRuntime(), client_.core->Rename("/data/file", "/target"));
+  GetWorld().RunFor(50ms);
+  client_.process->Pause();
+  CutPower({survivor_});
+  StartNodes(SelectOtherMasters());
+  const ClientNode other_client = cluster_->StartClient("other-client");
+  ASSERT_OK(other_client.RunTask(other_client.core->CreateDirectory("/target")));
+  // Another failover follows without chunkservers.
+  ServerNode* const leader = cluster_->FindLeader();
+  GetWorld().RunFor(5s);
+  CutPower(SelectNodes());
+  CutPower({leader});
+  client_.process->Resume();
+
+  const absl::Status status = GetStatus(client_.RunTask(rename.TakeValue(kNoDeadline)).value());
+
+  EXPECT_EQ(GetReason(status), ErrorReason::kOutcomeUnknown) << status;
+  // A session of this term has no earlier attempts.
+  const ClientNode new_client = cluster_->StartClient("new-client");
+  const absl::Status refusal =
+      GetStatus(new_client.RunTask(new_client.core->CreateDirectory("/target")));
+  EXPECT_TRUE(absl::IsAlreadyExists(refusal)) << refusal;
+}
+
+TEST_F(UnchosenCommitTest, RecoveryKeepsAChosenSuffixAfterLaterLeaders) {
+  StartCluster(1);
+  GetWorld().RunFor(1s);
+  for (const char* path : {"/first", "/acknowledged"}) {
+    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
+  }
+  // The survivor has not stored its commit index yet.
+  survivor_ = cluster_->FindLeader();
+  CutPower(SelectNodes("master"));
+  client_ = cluster_->StartClient("other-client");
+  for (int count = 0; count < 3; ++count) {
+    StartNodes(SelectOtherMasters());
+    GetWorld().RunFor(10s);
+    CutPower(SelectOtherMasters());
+  }
+
+  RecoverFrom(*survivor_);
+
+  EXPECT_OK(client_.RunTask(client_.core->GetFileInfo("/acknowledged")));
 }
 
 TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAnAppend) {

@@ -6,11 +6,13 @@
 
 #include "common/clock.h"
 #include "common/identifiers.h"
+#include "proto/liveness.pb.h"
 
 namespace rackfs {
 
-// Finds the log entries that this process applied at least the deletion delay ago, by its monotonic
-// clock. It runs on every master, so that a failover does not restart the delay.
+// Finds the log entries that a master applied at least the deletion delay ago, by monotonic clocks.
+// It runs on every master, and they exchange their samples, so that only a restart of all of them
+// restarts the delay.
 class DeletionDelayTracker {
  public:
   // The delay of a surplus replica on a disk that is nearly full, unless the ordinary one is
@@ -23,6 +25,11 @@ class DeletionDelayTracker {
 
   // Records that the entries up to `applied_log_index` have been applied by `time`.
   void RecordAppliedIndex(TimePoint time, LogIndex applied_log_index);
+
+  void EncodeSamples(TimePoint time, proto::LivenessView& view) const;
+  // Adopts those samples of a peer with the same history that precede the local ones. `time` is
+  // that of the arrival of `view`.
+  void MergeSamples(TimePoint time, LogIndex applied_log_index, const proto::LivenessView& view);
 
   // Deletions that were scheduled at or before this index are due.
   LogIndex GetDueIndex() const { return ordinary_.due_log_index; }
@@ -41,6 +48,8 @@ class DeletionDelayTracker {
     // The applied log index at times within the delay, oldest first.
     std::deque<std::pair<TimePoint, LogIndex>> log_samples;
     LogIndex due_log_index = 0;
+    // When `due_log_index` had been applied.
+    TimePoint due_sample_time;
   };
 
   DelayedIndex ordinary_;

@@ -9,6 +9,13 @@ bool NamesLaterBackup(const proto::LeaderStamp& stamp, const ClusterState& state
   // An earlier acceptance has already decided about the backups of earlier epochs.
   if (stamp.epoch() < state.GetEpoch()) return false;
 
+  // A backup that was taken during a freeze is the last one once that freeze has been accepted.
+  const BackupHolds& holds = state.GetBackupHolds();
+  if (stamp.backup_log_index() == holds.GetProgress().finished_log_index() &&
+      stamp.backup_unix_ms() == holds.GetLastBackupUnixMs()) {
+    return false;
+  }
+
   int64_t known_unix_ms = state.GetBackupBeforeFreezeUnixMs();
   std::optional<LogIndex> known_log_index = state.GetBackupBeforeFreezeLogIndex();
   // A backup from below level 3 has no RecordRestore, and so contains only its own start.

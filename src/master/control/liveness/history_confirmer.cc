@@ -60,9 +60,26 @@ void HistoryConfirmer::UpdateEvidence(LeaderTerm* term) {
       term->CheckReady().ok() && (AllowsChanges(state) || state == RestoreState::kReported);
   liveness_.GetReceiver().SetStamp(sends_stamp ? std::optional(term->GetContext().CreateStamp())
                                                : std::nullopt);
+  if (sends_stamp && !is_leader_recorded_) is_leader_recorded_ = IsLeaderRecorded(*term);
+}
+
+bool HistoryConfirmer::IsLeaderRecorded(LeaderTerm& term) const {
+  const Leadership& leadership = term.GetContext().GetLeadership();
+  const auto has_first_entry = [&](const MemberStatus& member) {
+    return member.durable_log_index >= leadership.first_log_index;
+  };
+  const auto has_stored_ballot = [&](const proto::Heartbeat& heartbeat) {
+    // Release 0.4.0 reports only the ballot that it has accepted, which it stores within a second.
+    const uint64_t round = heartbeat.stored_stamp().ballot_round();
+    return (round != 0 ? round : heartbeat.highest_stamp().ballot_round()) >=
+           leadership.ballot.round;
+  };
+  return std::ranges::all_of(master_.GetLog().GetMemberStatuses(), has_first_entry) ||
+         IsQuorum(ListReports(), has_stored_ballot);
 }
 
 void HistoryConfirmer::EndTerm() {
+  is_leader_recorded_ = false;
   master_.GetRestoreEvidence().is_rollback_suspected = false;
   liveness_.GetReceiver().SetStamp(std::nullopt);
   liveness_.GetReceiver().ClearStampRecipients();
@@ -126,12 +143,13 @@ HistoryConfirmer::Reports HistoryConfirmer::ListReports() const {
 
 bool HistoryConfirmer::IsQuorum(const Reports& reports,
                                 absl::FunctionRef<bool(const proto::Heartbeat&)> is_member) const {
-  const ServerTable& servers = master_.GetClusterState().GetServers();
-  std::vector<bool> members(servers.GetServerCount());
+  const ClusterState& state = master_.GetClusterState();
+  std::vector<bool> members(state.GetServers().GetServerCount());
   for (const Report& report : reports) {
     if (report.is_current && is_member(*report.heartbeat)) members[report.server_index] = true;
   }
-  return IsServerQuorum(servers, [&](ServerIndex index) -> bool { return members[index]; });
+  return IsServerQuorum(state.GetServers(), state.GetChunks(),
+                        [&](ServerIndex index) -> bool { return members[index]; });
 }
 
 bool HistoryConfirmer::HasQuorumReported(const Reports& reports) const {
@@ -209,6 +227,7 @@ absl::Status HistoryConfirmer::CheckAcceptable(
   if (AllowsChanges(state)) return absl::OkStatus();
   if (!master_.GetClusterState().GetFreezeReason().empty()) {
     if (!request.discards_later_backup()) RETURN_IF_ERROR(CheckNoLaterBackup(reports));
+    RETURN_IF_ERROR(term.GetRollbackDetector().CheckKeysRevoked());
     // ExpiryManager ends the sessions of a frozen cluster. The lost history may have published
     // their staging files, so these must be released before StartEpoch, which cancels pending
     // deletions.
@@ -262,6 +281,39 @@ Task<absl::Status> HistoryConfirmer::WaitForBackupStamp(LeaderTerm& term) {
       return absl::OkStatus();
     }
     return MakeQuorumError("too few chunkservers have stored the time of the backup");
+  };
+  co_return co_await WaitUntilAvailable(term.GetContext(), kStampTimeout, check_stored);
+}
+
+Task<absl::Status> HistoryConfirmer::WaitForLeaderStamp(LeaderTerm& term) {
+  const auto check_stored = [&] {
+    if (!IsLeaderStampPending()) return absl::OkStatus();
+    return MakeQuorumError(
+        "a master is down, and too few chunkservers have recorded the new leader");
+  };
+  co_return co_await WaitUntilAvailable(term.GetContext(), kStampTimeout, check_stored);
+}
+
+Task<absl::Status> HistoryConfirmer::WaitForRevocationStamp(LeaderTerm& term) {
+  const auto is_running = [&](const proto::Heartbeat& heartbeat) {
+    return liveness_.FindRecentHeartbeat(heartbeat.name()) != nullptr;
+  };
+  const std::span<const uint64_t> initial_ids = master_.GetRevokedKeyIds();
+  if (initial_ids.empty()) co_return absl::OkStatus();
+  const uint64_t key_id = initial_ids.back();
+  const auto has_stored_revocation = [&](const proto::Heartbeat& heartbeat) {
+    const std::span<const uint64_t> ids = master_.GetRevokedKeyIds();
+    const auto position = std::ranges::find(ids, key_id);
+    return position == ids.end() ||
+           std::count(position, ids.end(), heartbeat.stored_stamp().last_revoked_key_id()) > 0;
+  };
+  const auto check_stored = [&] {
+    const Reports reports = ListReports();
+    // An outage of the chunkservers must not make a revocation appear to have failed.
+    if (IsQuorum(reports, has_stored_revocation) || !IsQuorum(reports, is_running)) {
+      return absl::OkStatus();
+    }
+    return MakeQuorumError("too few chunkservers have stored the revocation");
   };
   co_return co_await WaitUntilAvailable(term.GetContext(), kStampTimeout, check_stored);
 }

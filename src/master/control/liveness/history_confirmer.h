@@ -40,6 +40,18 @@ class HistoryConfirmer {
   // does not within seconds. A frozen cluster sends no stamps, and does not wait.
   Task<absl::Status> WaitForBackupStamp(LeaderTerm& term);
 
+  // True while a recovery from a master that has missed this term could keep entries that this
+  // leader has replaced, because no server quorum would show the term. A frozen cluster sends no
+  // stamps, and does not wait.
+  bool IsLeaderStampPending() const {
+    return !is_leader_recorded_ && master_.GetRestoreState() != RestoreState::kFrozen;
+  }
+
+  // Like WaitForBackupStamp(). The first ends with IsLeaderStampPending(). The second waits for the
+  // last revocation of a key, unless no server quorum is running.
+  Task<absl::Status> WaitForLeaderStamp(LeaderTerm& term);
+  Task<absl::Status> WaitForRevocationStamp(LeaderTerm& term);
+
  private:
   struct Report {
     ServerIndex server_index = 0;
@@ -59,6 +71,8 @@ class HistoryConfirmer {
   // True if the stamp of one of `reports` could have revealed a rollback.
   bool HasWitness(const Reports& reports) const;
   void UpdateConfirmation(LeaderTerm* term);
+  // True if every member or a server quorum has stored the ballot of `term`.
+  bool IsLeaderRecorded(LeaderTerm& term) const;
 
   // Returns the heartbeat with the greatest restore epoch among those of the chunkservers that have
   // obeyed a later restore, or another one with the epoch of the pending restore. Null if none has.
@@ -72,6 +86,7 @@ class HistoryConfirmer {
   LivenessMonitor& liveness_;
   // The history version for which the operator's acceptance replaces HasWitness().
   std::optional<uint64_t> accepted_history_version_;
+  bool is_leader_recorded_ = false;
 };
 
 }  // namespace rackfs

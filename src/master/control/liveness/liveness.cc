@@ -113,10 +113,13 @@ bool LivenessMonitor::HasConfirmedPeer() const {
   return std::ranges::any_of(peer_views_, [&](const auto& entry) {
     const std::optional<proto::ConfirmedHistory>& history = entry.second.confirmed_history;
     return history && (IsIsolated() || entry.second.request_time > isolation_time_) &&
-           entry.second.request_time + kMaxViewAge >= runtime_.GetTime() &&
-           history->history_id() == context_.GetClusterState().GetHistoryId() &&
-           history->history_version() == context_.GetHistoryVersion();
+           entry.second.request_time + kMaxViewAge >= runtime_.GetTime() && IsOwnHistory(*history);
   });
+}
+
+bool LivenessMonitor::IsOwnHistory(const proto::ConfirmedHistory& history) const {
+  return history.history_id() == context_.GetClusterState().GetHistoryId() &&
+         history.history_version() == context_.GetHistoryVersion();
 }
 
 bool LivenessMonitor::IsPeerUnconfirmed(const std::string& name) const {
@@ -324,6 +327,11 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   view.release_version = reply->release_version();
   view.confirmed_history.reset();
   if (reply->has_confirmed_history()) view.confirmed_history = reply->confirmed_history();
+  if (view.confirmed_history && IsOwnHistory(*view.confirmed_history) &&
+      AllowsChanges(context_.GetRestoreState())) {
+    deletion_delay_tracker_.MergeSamples(runtime_.GetTime(), context_.GetLog().GetAppliedIndex(),
+                                         *reply);
+  }
   view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
   view.unreliable_servers.assign(reply->unreliable_server_indexes().begin(),
                                  reply->unreliable_server_indexes().end());
@@ -444,6 +452,7 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   if (AllowsChanges(context_.GetRestoreState()) && !IsIsolated()) {
     view.mutable_confirmed_history()->set_history_id(context_.GetClusterState().GetHistoryId());
     view.mutable_confirmed_history()->set_history_version(context_.GetHistoryVersion());
+    deletion_delay_tracker_.EncodeSamples(runtime_.GetTime(), view);
   }
   view.set_wall_clock_unix_ms(runtime_.GetUnixTimeMs());
   for (const auto& [zone, time] : zone_outage_times_) {

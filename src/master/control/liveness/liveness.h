@@ -12,6 +12,7 @@
 
 #include "master/control/cluster_clock.h"
 #include "master/control/control_settings.h"
+#include "master/control/inventory/deletion_delay_tracker.h"
 #include "master/control/liveness/heartbeat_receiver.h"
 #include "master/control/liveness/reliability_tracker.h"
 #include "master/control/master_context.h"
@@ -40,6 +41,9 @@ class LivenessMonitor {
   Task<absl::Status> Start(Address address, std::function<void(bool)> set_unreachable);
 
   const std::string& GetMasterName() const { return master_name_; }
+
+  // Continues the samples of the confirmed peers, so that a restart does not restart the delay.
+  DeletionDelayTracker& GetDeletionDelayTracker() { return deletion_delay_tracker_; }
 
   void AbstainUntil(TimePoint end_time) { abstention_end_time_ = end_time; }
 
@@ -127,6 +131,8 @@ class LivenessMonitor {
   const ControlSettings& GetSettings() const { return settings_; }
 
  private:
+  bool IsOwnHistory(const proto::ConfirmedHistory& history) const;
+
   struct PeerView {
     TimePoint request_time = TimePoint::min();
     int64_t clock_offset_ms = 0;
@@ -163,6 +169,7 @@ class LivenessMonitor {
   RpcClient& rpc_client_;
   MasterContext& context_;
   const ControlSettings& settings_;
+  DeletionDelayTracker deletion_delay_tracker_{settings_.deletion_delay};
   const std::string master_name_;
   HeartbeatReceiver receiver_;
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/status.h"
+#include "master/control/liveness/master_announcer.h"
 #include "paxos/protocol.h"
 
 namespace rackfs {
@@ -71,6 +72,7 @@ RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {
     context_.Spawn(FreezeRestoredCluster());
   }
   context_.Spawn(MonitorMembers());
+  context_.Spawn(AnnounceMasters(context_));
 }
 
 bool RollbackDetector::CheckStamp(const std::string& server_name, const proto::LeaderStamp& stamp) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "master/control/leader_context.h"
+#include "master/control/liveness/revocation_recoverer.h"
 
 namespace rackfs {
 
@@ -76,6 +77,9 @@ class RollbackDetector {
   // Returns FailedPrecondition while a chunkserver or master of another history is running.
   absl::Status CheckNoOtherHistory() const;
 
+  // See RevocationRecoverer::CheckComplete().
+  absl::Status CheckKeysRevoked() const { return revocation_recoverer_.CheckComplete(); }
+
   // Ends the freeze with an epoch above every one that a chunkserver has reported.
   Task<absl::Status> StartEpoch();
 
@@ -93,6 +97,7 @@ class RollbackDetector {
   Task<absl::Status> Freeze(std::string reason);
 
   LeaderContext& context_;
+  RevocationRecoverer revocation_recoverer_{context_};
   uint32_t highest_epoch_ = 0;
   std::string foreign_server_name_;
   TimePoint foreign_server_time_;

@@ -1,0 +1,13 @@
+# A restore on new hosts found no chunkserver
+
+**Found by** a model that followed the operator's manual.
+
+**How it showed.** With new addresses for all masters, `accept-restore` advised to start the chunkservers, which were running.
+
+**Cause.** A chunkserver learned the masters' addresses only from replies to the heartbeats that it sent to the old ones.
+
+**Fix.** While it allows no changes, the leader sends the members' addresses to each registered server that it has not heard, with the request for its registration.
+
+**Remains.** A server that was added after the backup is unknown to the leader, and one of 0.4.0 ignores the field. Both need a restart with the new file.
+
+**Test.** `test_backup_is_restored_on_new_hosts_while_the_chunkservers_run`. The original script passes.
