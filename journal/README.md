@@ -121,6 +121,7 @@ current product.
 - [When a writer leaves a replica chain](client-write-timeouts.md)
 - [Appends on shaped links](shaped-writes.md)
 - [Detecting a silently dead peer](silent-peers.md)
+- [Finding a slow link from the leader](link-checks.md)
 - [Hedging reads and leaving slow chains](hedging.md)
 - [Replica choice for hot files](hot-files.md)
 - [Write credits](write-credits.md)

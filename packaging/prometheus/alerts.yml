@@ -183,7 +183,7 @@ groups:
 
       - alert: RackfsDiskFailed
         expr: |
-          max by (job, server, disk) (rackfs_cluster_fault{disk!=""}
+          max by (job, server, disk) (rackfs_cluster_fault{disk!="",state!="slow"}
             and on (job, instance) rackfs_paxos_is_leader == 1)
         for: 5m
         labels: {severity: warning}

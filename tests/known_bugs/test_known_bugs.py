@@ -35,10 +35,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",
-    "slow_link_stalls_encoding.py",
     "uploads_starve_repair.py",
-    "writer_stays_on_slow_link.py",
-    "writer_stays_on_slow_link.py peers",
 ]
 
 

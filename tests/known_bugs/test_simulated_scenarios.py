@@ -46,14 +46,6 @@ def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenari
     check_promise(published_count == 1, "the repetition of PublishFile failed")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_isolated_chunkserver_does_not_delay_compaction(measure_scenario):
-    """Four of the five servers remain usable, and each chunk has two sources among them."""
-    baseline_seconds = measure_scenario("CompactionWithoutAFault", "seconds")
-    seconds = measure_scenario("CompactionBesideAnIsolatedServer", "seconds")
-    check_promise(seconds < 2 * baseline_seconds, f"{seconds} s instead of {baseline_seconds} s")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
     """The tolerance is that of test_overload.py. Not strict, because the schedule decides."""

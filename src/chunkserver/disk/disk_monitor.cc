@@ -26,7 +26,7 @@ constexpr Duration kOverdueDelay = 1s;
 constexpr int kOverdueFactor = 4;
 // A disk is slow while the balance is at least kMinSlowBalance. An idle disk has only its probes,
 // so the balance falls kSlowRecoveryDivisor times more slowly than it rises.
-constexpr Duration kMinSlowBalance = 2s;
+constexpr Duration kMinSlowBalance = 1s;
 constexpr Duration kMaxSlowBalance = 8s;
 constexpr int kSlowRecoveryDivisor = 4;
 

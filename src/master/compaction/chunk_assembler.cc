@@ -9,6 +9,7 @@
 #include "common/error_proto.h"
 #include "common/replica_digest.h"
 #include "master/compaction/compaction_planner.h"
+#include "master/control/supervised_transfer.h"
 #include "protocol/chunkserver_methods.h"
 
 namespace rackfs {
@@ -27,9 +28,11 @@ constexpr uint64_t kMinRetryBytes = 16;
 // scheduler examines them, which it does in each second.
 constexpr Duration kMaxPause = 1s;
 
-std::optional<DiskIndex> SelectDisk(const DiskList& disks, ChunkId chunk_id, uint64_t salt) {
+std::optional<DiskIndex> SelectDisk(const DiskCatalog& catalog, DiskList disks, ChunkId chunk_id,
+                                    uint64_t salt) {
   if (disks.empty()) return std::nullopt;
-  return disks[HashReplica(chunk_id, salt) % disks.size()];
+  std::ranges::rotate(disks, disks.begin() + HashReplica(chunk_id, salt) % disks.size());
+  return std::ranges::min(disks, {}, [&](DiskIndex disk) { return catalog.GetDisk(disk).is_slow; });
 }
 
 }  // namespace
@@ -51,7 +54,7 @@ DiskList ListSourceDisks(const LeaderContext& context, ChunkId chunk_id) {
 
 std::optional<DiskIndex> FindSourceDisk(const LeaderContext& context, ChunkId chunk_id,
                                         uint64_t salt) {
-  return SelectDisk(ListSourceDisks(context, chunk_id), chunk_id, salt);
+  return SelectDisk(context.GetCatalog(), ListSourceDisks(context, chunk_id), chunk_id, salt);
 }
 
 double GetCompactionRateFraction(LeaderTerm& term) {
@@ -62,11 +65,12 @@ double GetCompactionRateFraction(LeaderTerm& term) {
 }
 
 ChunkAssembler::ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex destination,
-                               std::vector<Source> sources)
+                               std::vector<Source> sources, TimePoint job_start_time)
     : term_(term),
       context_(term.GetContext()),
       chunk_id_(chunk_id),
       destination_(destination),
+      job_start_time_(job_start_time),
       sources_(std::move(sources)),
       crc32cs_(sources_.size()),
       request_limit_bytes_(kMaxRequestBytes) {}
@@ -84,10 +88,14 @@ Task<absl::Status> ChunkAssembler::VerifyReplica(proto::ChunkSummary chunk) {
   request.set_bytes_per_second(disk.capacity);
   request.set_uses_repair_share(true);
   *request.add_chunks() = chunk;
+  const Transfer transfer = {
+      .disk = destination_,
+      .job_start_time = job_start_time_,
+      .nominal_duration =
+          FromSeconds(static_cast<double>(chunk.length()) / static_cast<double>(disk.capacity)),
+      .timeout = GetTransferTimeout(chunk.length(), /*chunk_count=*/1, disk.capacity)};
   CO_ASSIGN_OR_RETURN(const proto::ReplicaOutcomes reply,
-                      co_await context_.CallServerOfDisk(
-                          kVerifyReplicasMethod, destination_, request,
-                          GetTransferTimeout(chunk.length(), /*chunk_count=*/1, disk.capacity)));
+                      co_await CallForTransfer(term_, kVerifyReplicasMethod, transfer, request));
   const proto::ReplicaOutcome outcome = MatchOutcomes(request.chunks(), reply)[chunk_id_];
   if (outcome == proto::REPLICA_OUTCOME_OK) co_return absl::OkStatus();
   co_return absl::UnavailableError(absl::StrFormat(
@@ -133,6 +141,11 @@ std::pair<proto::AssembleReplicaRequest, DiskList> ChunkAssembler::BuildRequest(
 
 Task<absl::Status> ChunkAssembler::SendNextRequest() {
   CO_RETURN_IF_ERROR(context_.CheckCallable(destination_));
+  DiskList slow_disks;
+  std::ranges::copy_if(
+      BuildRequest(kMaxRequestBytes).second, std::back_inserter(slow_disks),
+      [&](DiskIndex disk) { return term_.GetMonitor().HasBecomeSlow(disk, job_start_time_); });
+  if (!slow_disks.empty()) ReplaceSourceDisks(slow_disks);
   // The size of the request follows from the rate, so the largest one determines the resources.
   const ResourceList resources =
       term_.GetBudget().ListResources(BuildRequest(kMaxRequestBytes).second, destination_);
@@ -142,11 +155,14 @@ Task<absl::Status> ChunkAssembler::SendNextRequest() {
   auto [request, source_disks] = BuildRequest(std::min(max_bytes, request_limit_bytes_));
   request.set_bytes_per_second(rate);
 
-  const TimePoint nominal_end_time =
-      context_.GetTime() + FromSeconds(static_cast<double>(max_bytes) / static_cast<double>(rate));
-  const auto reply = co_await context_.CallServerOfDisk(
-      kAssembleReplicaMethod, destination_, request,
-      GetTransferTimeout(max_bytes, request.pieces_size(), rate));
+  const Transfer transfer = {
+      .disk = destination_,
+      .required_disks = source_disks,
+      .job_start_time = job_start_time_,
+      .nominal_duration = FromSeconds(static_cast<double>(max_bytes) / static_cast<double>(rate)),
+      .timeout = GetTransferTimeout(max_bytes, request.pieces_size(), rate)};
+  const TimePoint nominal_end_time = context_.GetTime() + transfer.nominal_duration;
+  const auto reply = co_await CallForTransfer(term_, kAssembleReplicaMethod, transfer, request);
   // The destination may still be fetching at the reserved rate.
   if (!reply.ok()) co_await context_.Sleep(nominal_end_time - context_.GetTime());
   term_.GetRateQueue().ReleaseRate(resources, rate);
@@ -192,7 +208,7 @@ void ChunkAssembler::ReplaceSourceDisks(const DiskList& suspect_disks) {
     DiskList disks;
     std::ranges::remove_copy_if(ListSourceDisks(context_, chunk_id), std::back_inserter(disks),
                                 is_suspect);
-    source.disk = SelectDisk(disks, chunk_id, salt).value_or(source.disk);
+    source.disk = SelectDisk(context_.GetCatalog(), disks, chunk_id, salt).value_or(source.disk);
   }
 }
 

@@ -38,7 +38,7 @@ class ChunkAssembler {
   };
 
   ChunkAssembler(LeaderTerm& term, ChunkId chunk_id, DiskIndex destination,
-                 std::vector<Source> sources);
+                 std::vector<Source> sources, TimePoint job_start_time);
 
   // Returns the CRC32C of each source once the replica is synced. Returns Aborted as soon as
   // GetCompactionRateFraction() is zero.
@@ -69,6 +69,8 @@ class ChunkAssembler {
   LeaderContext& context_;
   const ChunkId chunk_id_;
   const DiskIndex destination_;
+  // See Transfer.
+  const TimePoint job_start_time_;
   std::vector<Source> sources_;
   std::vector<uint32_t> crc32cs_;
   // Decreases after a failed request, and increases after a successful one.

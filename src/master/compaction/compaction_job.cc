@@ -75,11 +75,12 @@ bool IsColdSource(LeaderTerm& term, ChunkId chunk_id) {
 }
 
 CompactionJob::CompactionJob(LeaderTerm& term, CommandLog& log, ExpiryManager& expiry_manager,
-                             std::vector<CompactionRange> ranges)
+                             std::vector<CompactionRange> ranges, TimePoint start_time)
     : term_(term),
       context_(term.GetContext()),
       log_(log),
       expiry_manager_(expiry_manager),
+      start_time_(start_time),
       ranges_(std::move(ranges)) {}
 
 Task<absl::Status> CompactionJob::RewriteRanges() {
@@ -111,7 +112,7 @@ Task<absl::Status> CompactionJob::RewriteInSession() {
     CO_RETURN_IF_ERROR(co_await CopyReplica(disks[index - 1], disks[index]));
   }
   // Each copy has read its predecessor.
-  ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {});
+  ChunkAssembler last_replica(term_, chunk_.chunk_id(), disks.back(), {}, start_time_);
   CO_RETURN_IF_ERROR(co_await last_replica.VerifyReplica(chunk_));
   if (HasColdSource()) CO_RETURN_IF_ERROR(co_await EncodeChunk());
   co_await SwapRanges(std::move(crc32cs));
@@ -188,7 +189,7 @@ Task<absl::StatusOr<std::vector<uint32_t>>> CompactionJob::WriteFirstReplica(Dis
   }
   if (sources.empty()) co_return absl::AbortedError("no planned range is readable any more");
 
-  ChunkAssembler assembler(term_, chunk_.chunk_id(), disk, sources);
+  ChunkAssembler assembler(term_, chunk_.chunk_id(), disk, sources, start_time_);
   absl::StatusOr<std::vector<uint32_t>> crc32cs = co_await assembler.WriteReplica();
   has_unreadable_source_ = absl::IsDataLoss(crc32cs.status());
   CO_RETURN_IF_ERROR(crc32cs.status());
@@ -204,7 +205,7 @@ Task<absl::Status> CompactionJob::CopyReplica(DiskIndex source, DiskIndex destin
   proto::Extent extent;
   extent.set_chunk_id(chunk_.chunk_id());
   extent.set_length(chunk_.length());
-  ChunkAssembler assembler(term_, chunk_.chunk_id(), destination, {{extent, source}});
+  ChunkAssembler assembler(term_, chunk_.chunk_id(), destination, {{extent, source}}, start_time_);
   CO_ASSIGN_OR_RETURN(const std::vector<uint32_t> crc32cs, co_await assembler.WriteReplica());
   if (crc32cs[0] == chunk_.crc32c()) co_return absl::OkStatus();
   co_return absl::DataLossError(absl::StrFormat(

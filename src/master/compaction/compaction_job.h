@@ -26,7 +26,7 @@ bool IsColdSource(LeaderTerm& term, ChunkId chunk_id);
 class CompactionJob {
  public:
   CompactionJob(LeaderTerm& term, CommandLog& log, ExpiryManager& expiry_manager,
-                std::vector<CompactionRange> ranges);
+                std::vector<CompactionRange> ranges, TimePoint start_time);
 
   // Skips ranges that have changed since they were planned. A failure leaves each range either
   // unchanged or completely replaced.
@@ -56,6 +56,8 @@ class CompactionJob {
   LeaderContext& context_;
   CommandLog& log_;
   ExpiryManager& expiry_manager_;
+  // See Transfer::job_start_time.
+  const TimePoint start_time_;
   std::vector<CompactionRange> ranges_;
   SessionId session_id_ = 0;
   uint64_t last_sequence_ = 0;

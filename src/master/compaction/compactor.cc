@@ -11,6 +11,7 @@
 #include "master/compaction/compaction_order.h"
 #include "master/control/placement/reserve_placement.h"
 #include "master/control/placement/writable_space.h"
+#include "master/control/supervised_transfer.h"
 #include "metadata/cluster/redundancy_policy.h"
 #include "metadata/tables.h"
 
@@ -214,17 +215,19 @@ Task<bool> Compactor::ReserveColdSpace(LeaderTerm& term, uint64_t byte_count) {
 }
 
 Task<> Compactor::RunJob(LeaderTerm& term, Batch batch) {
-  std::vector<CompactionRange>& ranges = batch.ranges;
+  const std::vector<CompactionRange>& ranges = batch.ranges;
   std::optional<ExtentSource> source;
   if (const auto disk = ranges.front().source_disk)
     source = MakeExtentSource(ranges.front(), *disk);
-  CompactionJob job(term, log_, expiry_manager_, std::move(ranges));
-  const absl::Status status = co_await job.RewriteRanges();
+  std::optional<CompactionJob> job;
+  const absl::Status status = co_await RepeatWithoutSlowDisks(term, [&](TimePoint start_time) {
+    return job.emplace(term, log_, expiry_manager_, ranges, start_time).RewriteRanges();
+  });
   has_completed_job_ |= status.ok();
   if (!status.ok()) copied_bytes_ -= std::min(copied_bytes_, batch.byte_count);
   is_out_of_space_ |=
       !source && GetReason(status) == ErrorReason::kNoSpace && IsSpaceScarce(term.GetContext());
-  if (source && job.HasUnreadableSource()) unreadable_sources_.insert(*source);
+  if (source && job && job->HasUnreadableSource()) unreadable_sources_.insert(*source);
   if (!status.ok()) spdlog::info("compaction postponed to the next pass: {}", status.ToString());
 }
 

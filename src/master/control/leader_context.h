@@ -69,6 +69,13 @@ class LeaderContext : public ControlEnvironment {
   TimePoint GetTime() const { return runtime.GetTime(); }
 
   void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
+  // Unlike StartTask(), it keeps the term alive if the caller does not wait for the result.
+  template <typename T>
+  Promise<T> SpawnWithResult(Task<T> task) {
+    const Promise<T> promise(runtime);
+    Spawn(synchronization_internal::FulfillPromise(std::move(task), promise));
+    return promise;
+  }
   bool HasRunningTasks() const { return tasks_.GetRunningCount() > 0; }
 
   static constexpr Duration kMinSlicePause = 500us;

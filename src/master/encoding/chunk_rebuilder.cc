@@ -37,6 +37,13 @@ bool IsFallbackAttempt(uint32_t attempt_count) {
   return (attempt_count + 1) % kFallbackPeriod == 0;
 }
 
+// Keeps `disks` if all are slow.
+void EraseSlowDisks(const DiskCatalog& catalog, DiskList& disks) {
+  const auto is_slow = [&](DiskIndex disk) { return catalog.GetDisk(disk).is_slow; };
+  if (std::ranges::all_of(disks, is_slow)) return;
+  disks.erase(std::ranges::remove_if(disks, is_slow).begin(), disks.end());
+}
+
 }  // namespace
 
 ChunkRebuilder::ChunkRebuilder(LeaderTerm& term)
@@ -216,6 +223,8 @@ void ChunkRebuilder::StartTask(const Candidate& candidate, RepairTask task,
 }
 
 Task<> ChunkRebuilder::RunTask(Candidate candidate, RepairTask task) {
+  const TimePoint start_time = context_.GetTime();
+  const DiskIndex destination = task.destination.value();
   const uint64_t byte_count = task.byte_count;
   const uint64_t bytes_per_second = task.bytes_per_second;
   if (context_.IsActive() && NeedsRebuild(candidate)) {
@@ -231,6 +240,8 @@ Task<> ChunkRebuilder::RunTask(Candidate candidate, RepairTask task) {
   Attempts& attempts = attempts_[candidate.chunk_id];
   ++attempts.count;
   attempts.next_time = context_.GetTime() + attempts.delays.AdvanceDelay(kMinBackoff, kMaxBackoff);
+  if (term_.GetMonitor().HasBecomeSlow(destination, start_time))
+    attempts.next_time = context_.GetTime();
   --running_count_;
   running_bytes_ -= byte_count;
   running_rate_ -= bytes_per_second;
@@ -295,6 +306,9 @@ DiskList ChunkRebuilder::SelectSources(ChunkId chunk_id, uint32_t attempt_count,
   DiskList disks = ListGoodDisks(context_, chunk_id);
   if (!disks.empty()) {
     std::swap(disks.front(), disks[context_.runtime.GetRandomBelow(disks.size())]);
+    std::iter_swap(disks.begin(), std::ranges::min_element(disks, {}, [&](DiskIndex disk) {
+                     return context_.GetCatalog().GetDisk(disk).is_slow;
+                   }));
     if (attempt_count == 0) return {disks.front()};
   }
   for (const Replica& replica : context_.GetChunks().GetReplicas(chunk_id)) {
@@ -315,7 +329,8 @@ void ChunkRebuilder::RemoveSpareSources(proto::StripeLayout& layout, ChunkId chu
     const ChunkId member_id = member.chunk().chunk_id();
     if (member_id == chunk_id || ListGoodDisks(context_, member_id).empty()) continue;
     const DiskIndex disk = context_.GetServers().FindDisk(member.sources(0).disk_id()).value();
-    rates_and_indexes.emplace_back(GetAvailableRate(term_.GetBudget().ListOutgoingResources(disk)),
+    const uint64_t rate = GetAvailableRate(term_.GetBudget().ListOutgoingResources(disk));
+    rates_and_indexes.emplace_back(context_.GetCatalog().GetDisk(disk).is_slow ? 0 : rate + 1,
                                    index);
   }
   const size_t input_count = CountDataMembers(layout);
@@ -396,6 +411,8 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& cand
     destinations.erase(crowding_disks.begin(), crowding_disks.end());
     if (destinations.empty()) return std::nullopt;
   }
+  // A rebuild on such a disk may never end, whereas a later move corrects the spread.
+  EraseSlowDisks(context_.GetCatalog(), destinations);
   const DiskList slow_disks = ListSlowDestinations(chunk_id, destinations, input_count);
   const auto is_slow = [&](DiskIndex disk) { return std::ranges::count(slow_disks, disk) > 0; };
   const bool prefers_crowding =

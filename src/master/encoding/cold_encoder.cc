@@ -305,13 +305,15 @@ Task<> ColdEncoder::RunJob(std::vector<ColdPlan> plans, ColdCode code,
                            EncodingThrottle::JobId job_id) {
   const std::vector<ChunkId> chunk_ids = ListChunkIds(plans);
   if (plans.front().replaced_stripe_id == 0) co_await SpreadChunks(term_, code, chunk_ids);
-  (co_await EncodePlans(plans, code, job_id, {})).IgnoreError();
+  (co_await RepeatWithoutSlowDisks(term_, [&](TimePoint start_time) {
+    return EncodePlans(plans, code, job_id, start_time, {});
+  })).IgnoreError();
   throttle_.RemoveJob(job_id);
   for (const ChunkId chunk_id : chunk_ids) running_chunk_ids_.erase(chunk_id);
 }
 
 Task<absl::Status> ColdEncoder::EncodePlans(std::span<const ColdPlan> plans, ColdCode code,
-                                            EncodingThrottle::JobId job_id,
+                                            EncodingThrottle::JobId job_id, TimePoint start_time,
                                             std::vector<proto::CommitStripe> commits) {
   if (plans.empty()) co_return co_await CommitStripes(term_, settings_, std::move(commits));
   // Each stripe stays pending during the later ones, and is aborted if one of those fails.
@@ -320,9 +322,10 @@ Task<absl::Status> ColdEncoder::EncodePlans(std::span<const ColdPlan> plans, Col
                    .commit_stripe =
                        [&](proto::CommitStripe commit) {
                          commits.push_back(std::move(commit));
-                         return EncodePlans(plans.subspan(1), code, job_id, std::move(commits));
+                         return EncodePlans(plans.subspan(1), code, job_id, start_time,
+                                            std::move(commits));
                        }});
-  co_return co_await job.EncodeStripe(code.Encode(), ListChunkIds(plans.first(1)));
+  co_return co_await job.EncodeStripe(code.Encode(), ListChunkIds(plans.first(1)), start_time);
 }
 
 absl::StatusOr<std::vector<DiskList>> ColdEncoder::PlaceParity(const ColdPlan& plan,

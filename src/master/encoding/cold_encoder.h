@@ -63,7 +63,7 @@ class ColdEncoder {
   Task<> RunJob(std::vector<ColdPlan> plans, ColdCode code, EncodingThrottle::JobId job_id);
   // Encodes `plans`, which must outlive the call, and then commits them together with `commits`.
   Task<absl::Status> EncodePlans(std::span<const ColdPlan> plans, ColdCode code,
-                                 EncodingThrottle::JobId job_id,
+                                 EncodingThrottle::JobId job_id, TimePoint start_time,
                                  std::vector<proto::CommitStripe> commits);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const ColdPlan& plan, const ColdCode& code);
 

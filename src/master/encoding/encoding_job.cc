@@ -45,7 +45,9 @@ Task<> RemovePendingStripe(LeaderContext& context, StripeId stripe_id) {
 }
 
 Task<absl::Status> EncodingJob::EncodeStripe(proto::StripeCode code,
-                                             std::vector<ChunkId> data_chunk_ids) {
+                                             std::vector<ChunkId> data_chunk_ids,
+                                             TimePoint start_time) {
+  stripe_.start_time = start_time;
   absl::Status status = co_await StartStripe(std::move(code), std::move(data_chunk_ids));
   if (status.ok()) {
     status = co_await CompleteStripe(
@@ -55,6 +57,7 @@ Task<absl::Status> EncodingJob::EncodeStripe(proto::StripeCode code,
 }
 
 Task<absl::Status> EncodingJob::ResumeStripe(StripeId stripe_id) {
+  stripe_.start_time = context_.GetTime();
   stripe_.stripe_id = stripe_id;
   absl::StatusOr<StripeSegment> segment = co_await AdoptStripe();
   absl::Status status = segment.status();
@@ -197,28 +200,28 @@ Task<absl::Status> EncodingJob::CompleteStripe(StripeSegment segment) {
 }
 
 Task<absl::Status> EncodingJob::DistributeParity(proto::ChunkSummary parity, DiskList disks) {
-  DiskIndex source = stripe_.GetEncoderDisk();
+  Transfer transfer = {.disk = stripe_.GetEncoderDisk(), .job_start_time = stripe_.start_time};
   proto::SealReplicasRequest seal;
-  seal.set_disk_id(context_.GetDiskId(source));
+  seal.set_disk_id(context_.GetDiskId(transfer.disk));
   *seal.add_chunks() = parity;
   CO_RETURN_IF_ERROR(CheckParityOutcome(
-      co_await context_.CallServerOfDisk(kSealReplicasMethod, source, seal), seal.disk_id()));
+      co_await CallForTransfer(term_, kSealReplicasMethod, transfer, seal), seal.disk_id()));
   for (const DiskIndex disk : disks) {
     if (disk == stripe_.GetEncoderDisk()) continue;
     proto::RepairReplicasRequest copy;
     copy.set_disk_id(context_.GetDiskId(disk));
     copy.set_placement_log_index(context_.AddEpochToIndex(stripe_.stripe_id));
     *copy.add_chunks() = parity;
-    *copy.add_sources() = LocateDisk(context_.GetServers(), source);
-    const ResourceList resources =
-        term_.GetBudget().ListResources({std::exchange(source, disk)}, disk);
+    *copy.add_sources() = LocateDisk(context_.GetServers(), transfer.disk);
+    transfer.required_disks = {std::exchange(transfer.disk, disk)};
+    const ResourceList resources = term_.GetBudget().ListResources(transfer.required_disks, disk);
     CO_ASSIGN_OR_RETURN(
         const uint64_t rate,
         co_await term_.GetRateQueue().ReserveRate(
             resources, std::bind_front(&EncodingThrottle::GetRateFraction, &throttle_, job_id_),
             throttle_.GetRequestShare()));
     const auto reply = co_await CallAtReservedRate(term_, stripe_.stripe_id, kRepairReplicasMethod,
-                                                   disk, copy, rate, parity.length());
+                                                   transfer, copy, rate, parity.length());
     term_.GetRateQueue().ReleaseRate(resources, rate);
     CO_RETURN_IF_ERROR(CheckParityOutcome(reply, copy.disk_id()));
   }
@@ -246,6 +249,9 @@ Task<absl::Status> EncodingJob::VerifyStripe() {
   };
   exclude_server_of(stripe_.GetEncoderDisk());
   add_worker();
+  const auto slow_disks = std::ranges::remove_if(
+      candidates, [&](DiskIndex disk) { return context_.GetCatalog().GetDisk(disk).is_slow; });
+  candidates.erase(slow_disks.begin(), slow_disks.end());
   std::vector<EncodingThrottle::JobId> slot_ids;
   while (!candidates.empty() && workers.size() < stripe_.parity_length / kMinSegmentBytes &&
          throttle_.HasSpareRate()) {

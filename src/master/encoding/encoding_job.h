@@ -40,7 +40,8 @@ class EncodingJob {
 
   // Call one of these once. A failed job logs its error and removes its stripe, unless the term has
   // ended.
-  Task<absl::Status> EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids);
+  Task<absl::Status> EncodeStripe(proto::StripeCode code, std::vector<ChunkId> data_chunk_ids,
+                                  TimePoint start_time);
   // Continues the stripe of an earlier leader after the parity that its encoder has stored.
   Task<absl::Status> ResumeStripe(StripeId stripe_id);
 

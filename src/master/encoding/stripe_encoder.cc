@@ -283,7 +283,9 @@ Task<> StripeEncoder::StartJob(StripePlan plan) {
 
 Task<> StripeEncoder::RunJob(StripePlan plan, EncodingThrottle::JobId job_id) {
   const std::vector<StripePlan> plans = DividePlan(std::move(plan));
-  (co_await EncodePlans(plans, job_id, {})).IgnoreError();
+  (co_await RepeatWithoutSlowDisks(term_, [&](TimePoint start_time) {
+    return EncodePlans(plans, job_id, start_time, {});
+  })).IgnoreError();
   throttle_.RemoveJob(job_id);
 }
 
@@ -304,7 +306,7 @@ std::vector<StripePlan> StripeEncoder::DividePlan(StripePlan plan) const {
 }
 
 Task<absl::Status> StripeEncoder::EncodePlans(std::span<const StripePlan> plans,
-                                              EncodingThrottle::JobId job_id,
+                                              EncodingThrottle::JobId job_id, TimePoint start_time,
                                               std::vector<proto::CommitStripe> commits) {
   if (plans.empty()) co_return co_await CommitStripes(term_, settings_, std::move(commits));
   proto::StripeCode code;
@@ -318,9 +320,10 @@ Task<absl::Status> StripeEncoder::EncodePlans(std::span<const StripePlan> plans,
                    .commit_stripe =
                        [&](proto::CommitStripe commit) {
                          commits.push_back(std::move(commit));
-                         return EncodePlans(plans.subspan(1), job_id, std::move(commits));
+                         return EncodePlans(plans.subspan(1), job_id, start_time,
+                                            std::move(commits));
                        }});
-  co_return co_await job.EncodeStripe(std::move(code), std::move(chunk_ids));
+  co_return co_await job.EncodeStripe(std::move(code), std::move(chunk_ids), start_time);
 }
 
 absl::StatusOr<std::vector<DiskList>> StripeEncoder::PlaceParity(const StripePlan& plan) {

@@ -46,7 +46,7 @@ class StripeEncoder {
   std::vector<StripePlan> DividePlan(StripePlan plan) const;
   // Commits the stripes of `plans`, which must outlive the call, together with `commits`.
   Task<absl::Status> EncodePlans(std::span<const StripePlan> plans, EncodingThrottle::JobId job_id,
-                                 std::vector<proto::CommitStripe> commits);
+                                 TimePoint start_time, std::vector<proto::CommitStripe> commits);
   absl::StatusOr<std::vector<DiskList>> PlaceParity(const StripePlan& plan);
 
   LeaderTerm& term_;

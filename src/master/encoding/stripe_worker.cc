@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <tuple>
 #include <utility>
 
 #include "common/crc32c.h"
@@ -46,7 +47,8 @@ DiskIndex ChooseWorkerDisk(LeaderTerm& term, EncodingThrottle& throttle,
   BandwidthBudget& budget = term.GetBudget();
   return std::ranges::min(candidates, {}, [&](DiskIndex disk) {
     // A source of repairs has little of its disk left for the parity.
-    return std::pair(
+    return std::tuple(
+        term.GetContext().GetCatalog().GetDisk(disk).is_slow,
         budget.GetRepairDemand().IsAnyExhausted(budget.ListIncomingResources(disk)) ||
             budget.GetRepairDemand().IsAnyExhausted(budget.ListOutgoingResources(disk)),
         throttle.GetComputationLoads().GetLoad(ListIncomingLinks(budget, disk)));
@@ -136,15 +138,15 @@ DiskIndex StripeWorker::ChooseSource(DiskList disks, bool is_retry) {
   std::swap(disks.front(), disks[context_.runtime.GetRandomBelow(disks.size())]);
   return std::ranges::min(disks, {}, [&](DiskIndex disk) {
     const ResourceList resources = term_.GetBudget().ListOutgoingResources(disk);
-    return std::pair(IsNeededByRepair(disk), is_retry
-                                                 ? std::pair(0.0, 0.0)
-                                                 : throttle_.GetMemberLoads().GetLoad(resources));
+    return std::pair(RankSource(disk), is_retry ? std::pair(0.0, 0.0)
+                                                : throttle_.GetMemberLoads().GetLoad(resources));
   });
 }
 
-bool StripeWorker::IsNeededByRepair(DiskIndex source) const {
+std::pair<bool, bool> StripeWorker::RankSource(DiskIndex source) const {
   BandwidthBudget& budget = term_.GetBudget();
-  return budget.GetRepairDemand().IsAnyExhausted(budget.ListOutgoingResources(source));
+  return {context_.GetCatalog().GetDisk(source).is_slow,
+          budget.GetRepairDemand().IsAnyExhausted(budget.ListOutgoingResources(source))};
 }
 
 bool StripeWorker::HasObsoleteSource() const {
@@ -152,8 +154,9 @@ bool StripeWorker::HasObsoleteSource() const {
     const auto [chunk_id, source] = entry;
     const DiskList disks = ListGoodDisks(context_, chunk_id);
     if (std::ranges::count(disks, source) == 0) return !disks.empty();
-    return IsNeededByRepair(source) &&
-           !std::ranges::all_of(disks, std::bind_front(&StripeWorker::IsNeededByRepair, this));
+    const std::pair<bool, bool> rank = RankSource(source);
+    return (rank.first || rank.second) &&
+           std::ranges::any_of(disks, [&](DiskIndex disk) { return RankSource(disk) < rank; });
   });
 }
 
@@ -218,12 +221,39 @@ Task<absl::StatusOr<uint64_t>> StripeWorker::ReserveRate(ResourceList& resources
   }
 }
 
+proto::ComputeStripeRequest StripeWorker::BuildRequestWithSpareSources() const {
+  proto::ComputeStripeRequest request = request_;
+  // The stripe may have been aborted during the wait for a rate.
+  if (!FindPendingStripe(context_, stripe_.stripe_id).ok()) return request;
+  auto member = request.mutable_stripe()->mutable_members()->begin();
+  for (const auto& [chunk_id, source] : data_sources_) {
+    while (member->chunk().chunk_id() != chunk_id) ++member;
+    for (const DiskIndex disk : ListGoodDisks(context_, chunk_id)) {
+      if (disk != source) *member->add_sources() = LocateDisk(context_.GetServers(), disk);
+    }
+  }
+  return request;
+}
+
+Transfer StripeWorker::DescribeTransfer() const {
+  Transfer transfer = {.disk = disk_, .job_start_time = stripe_.start_time};
+  for (const DiskList& disks : stripe_.parity_disks) {
+    // The encoding is futile if a later copy of its parity will be abandoned.
+    const auto begin = phase_ == Phase::kEncoding ? disks.begin() : disks.end() - 1;
+    transfer.required_disks.insert(transfer.required_disks.end(), begin, disks.end());
+  }
+  for (const auto& [chunk_id, source] : data_sources_)
+    transfer.replaceable_sources.push_back(source);
+  return transfer;
+}
+
 Task<absl::StatusOr<Checksums>> StripeWorker::ComputeRange(ResourceList resources) {
   for (int attempt = 1;; ++attempt) {
     CO_ASSIGN_OR_RETURN(const uint64_t rate,
                         co_await ReserveRate(resources, /*is_retry=*/attempt > 1));
     const auto reply = co_await CallAtReservedRate(
-        term_, stripe_.stripe_id, kComputeStripeMethod, disk_, request_, rate,
+        term_, stripe_.stripe_id, kComputeStripeMethod, DescribeTransfer(),
+        BuildRequestWithSpareSources(), rate,
         request_.length() * CountInputs(request_.stripe(), request_.offset()));
     term_.GetRateQueue().ReleaseRate(resources, rate);
     absl::Status status = reply.ok() ? DecodeError(reply->error()) : reply.status();
@@ -234,6 +264,7 @@ Task<absl::StatusOr<Checksums>> StripeWorker::ComputeRange(ResourceList resource
     }
     if (status.ok()) co_return Checksums(reply->crc32cs().begin(), reply->crc32cs().end());
     if (attempt == kMaxRangeAttemptCount) co_return status;
+    CO_RETURN_IF_ERROR(CheckTransferDisks(term_, DescribeTransfer()));
     co_await context_.Sleep(kRetryInterval);
     CO_RETURN_IF_ERROR(ChooseSources(/*is_retry=*/true));
     resources = ListResources();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "master/control/leader_term.h"
+#include "master/control/supervised_transfer.h"
 #include "master/encoding/encoding_throttle.h"
 
 namespace rackfs {
@@ -16,6 +17,8 @@ struct PendingStripe {
   // The first disk of the first parity member stores all parity until it has been distributed.
   DiskIndex GetEncoderDisk() const { return parity_disks.front().front(); }
 
+  // See Transfer::job_start_time.
+  TimePoint start_time;
   StripeId stripe_id = 0;
   uint64_t parity_length = 0;
   std::vector<ChunkId> parity_chunk_ids;
@@ -41,19 +44,22 @@ absl::StatusOr<const Stripe*> FindPendingStripe(const LeaderContext& context, St
 // that rate is free. `term` must outlive the call.
 template <typename Request, typename Response>
 Task<absl::StatusOr<Response>> CallAtReservedRate(LeaderTerm& term, StripeId stripe_id,
-                                                  Method<Request, Response> method, DiskIndex disk,
-                                                  Request request, uint64_t rate,
+                                                  Method<Request, Response> method,
+                                                  Transfer transfer, Request request, uint64_t rate,
                                                   uint64_t byte_count) {
   LeaderContext& context = term.GetContext();
   // After an abort, the request could create a replica whose deletion has already been executed.
   CO_RETURN_IF_ERROR(FindPendingStripe(context, stripe_id).status());
   request.set_bytes_per_second(rate);
-  const TimePoint end_time =
-      context.GetTime() + FromSeconds(static_cast<double>(byte_count) / static_cast<double>(rate));
-  absl::StatusOr<Response> reply = co_await context.CallServerOfDisk(
-      method, disk, std::move(request), GetTransferTimeout(byte_count, /*chunk_count=*/1, rate));
-  // The server may still be fetching at the reserved rate.
-  if (!reply.ok()) co_await context.Sleep(end_time - context.GetTime());
+  transfer.nominal_duration =
+      FromSeconds(static_cast<double>(byte_count) / static_cast<double>(rate));
+  transfer.timeout = GetTransferTimeout(byte_count, /*chunk_count=*/1, rate);
+  const TimePoint end_time = context.GetTime() + transfer.nominal_duration;
+  absl::StatusOr<Response> reply =
+      co_await CallForTransfer(term, method, transfer, std::move(request));
+  // The server may still be fetching at the reserved rate, unless one end is slow.
+  if (!reply.ok() && CheckTransferDisks(term, transfer).ok())
+    co_await context.Sleep(end_time - context.GetTime());
   co_return reply;
 }
 
@@ -83,8 +89,9 @@ class StripeWorker {
   // if the stripe has been aborted, or a member has no good replica.
   absl::Status ChooseSources(bool is_retry);
   DiskIndex ChooseSource(DiskList disks, bool is_retry);
-  bool IsNeededByRepair(DiskIndex source) const;
-  // True if a source is no longer good or is needed by repair, and another replica is better.
+  // Less is better.
+  std::pair<bool, bool> RankSource(DiskIndex source) const;
+  // True if a source is no longer good, or another replica has a better rank.
   bool HasObsoleteSource() const;
   void AddStream(DiskIndex disk);
   void ReleaseStreams();
@@ -93,6 +100,9 @@ class StripeWorker {
   ResourceList ListResources() const;
   // Waits for a rate on `resources`, which must outlive the call and follows changes of sources.
   Task<absl::StatusOr<uint64_t>> ReserveRate(ResourceList& resources, bool is_retry);
+  // Lists the other good replicas after each source, for the server to leave a slow one.
+  proto::ComputeStripeRequest BuildRequestWithSpareSources() const;
+  Transfer DescribeTransfer() const;
   // Repeats a failed request with other sources.
   Task<absl::StatusOr<Checksums>> ComputeRange(ResourceList resources);
 

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "master/control/liveness/unreachable_disks.h"
 #include "protocol/link_check_methods.h"
 
 namespace rackfs {
@@ -38,9 +39,22 @@ LinkChecker::LinkChecker(LeaderContext& context, std::function<void(ServerIndex)
 void LinkChecker::RequestCheck(ServerIndex server_index) {
   const proto::Heartbeat* heartbeat = FindRecentHeartbeat(server_index);
   if (heartbeat == nullptr || heartbeat->is_link_busy() || IsSlow(server_index)) return;
+  if (!requested_servers_.insert(server_index).second) return;
   const TimePoint check_time = check_times_[server_index];
-  if (check_time == kNoDeadline) return;
   queue_.Schedule(server_index, std::max(check_time, context_.GetTime()) - context_.GetTime());
+}
+
+void LinkChecker::RequestChecks(std::span<const DiskIndex> disks) {
+  const auto get_server = [&](DiskIndex disk) {
+    return context_.GetServers().GetDisk(disk).server_index;
+  };
+  const auto is_late = [&](DiskIndex disk) {
+    return context_.liveness.GetLocalSilence(get_server(disk)) >= kLateHeartbeatAge;
+  };
+  const bool has_late_server = std::ranges::any_of(disks, is_late);
+  for (const DiskIndex disk : disks) {
+    if (is_late(disk) || !has_late_server) RequestCheck(get_server(disk));
+  }
 }
 
 void LinkChecker::RecordReports(ServerIndex sender_index, const proto::Heartbeat& heartbeat) {
@@ -50,12 +64,10 @@ void LinkChecker::RecordReports(ServerIndex sender_index, const proto::Heartbeat
       if (!disk) continue;
       const ServerIndex server_index = context_.GetServers().GetDisk(*disk).server_index;
       // A fault at one end explains the report.
-      if (FindRecentHeartbeat(server_index) == nullptr || IsSlow(server_index) ||
-          IsSlow(sender_index)) {
-        continue;
-      }
+      if (IsSlow(server_index) || IsSlow(sender_index)) continue;
       RequestCheck(server_index);
-      RequestCheck(sender_index);
+      if (context_.liveness.GetLocalSilence(server_index) < kLateHeartbeatAge)
+        RequestCheck(sender_index);
     }
   }
 }
@@ -81,13 +93,12 @@ bool LinkChecker::IsSlow(ServerIndex server_index) const {
 Task<absl::Status> LinkChecker::CheckServer(ServerIndex server_index) {
   const TimePoint start_time = context_.GetTime();
   const uint64_t boot_id = context_.GetServers().GetServer(server_index).boot_id;
-  check_times_[server_index] = kNoDeadline;
   Verdict verdict = Verdict::kUnknown;
   int slow_count = 0;
   for (int count = 0;
        count < kMaxMeasurementCount && verdict != Verdict::kFast && slow_count < kMeasurementCount;
        ++count) {
-    verdict = co_await MeasureServer(server_index);
+    verdict = co_await MeasureServer(server_index, /*is_complete=*/count > 0);
     if (!context_.IsActive()) co_return absl::OkStatus();
     if (verdict == Verdict::kSlow) ++slow_count;
   }
@@ -102,11 +113,13 @@ Task<absl::Status> LinkChecker::CheckServer(ServerIndex server_index) {
       context_.GetTime() + kMinCheckInterval +
       (verdict == Verdict::kUnknown ? kInconclusiveTimeDivisor * duration : 0s);
   if (IsSlow(server_index)) queue_.Schedule(server_index, kSlowServerCheckInterval);
-  co_await context_.Sleep(start_time + kMinCheckDuration - context_.GetTime());
+  // A verdict takes a moment to reach the catalog.
+  co_await context_.Sleep(std::max<Duration>(kMinCheckDuration - duration, kMinCheckDuration / 2));
+  requested_servers_.erase(server_index);
   co_return absl::OkStatus();
 }
 
-Task<LinkChecker::Verdict> LinkChecker::MeasureServer(ServerIndex server_index) {
+Task<LinkChecker::Verdict> LinkChecker::MeasureServer(ServerIndex server_index, bool is_complete) {
   const proto::Heartbeat* heartbeat = FindRecentHeartbeat(server_index);
   if (heartbeat == nullptr) co_return Verdict::kUnknown;
   if (IsHostBusy(server_index)) co_return Verdict::kFast;
@@ -119,31 +132,34 @@ Task<LinkChecker::Verdict> LinkChecker::MeasureServer(ServerIndex server_index) 
     target_rate = std::min({target_rate, GetMinLinkRate(heartbeat->host_bandwidth()),
                             GetMinLinkRate(heartbeat->rack_bandwidth())});
   }
+  for (const ServerIndex index : *witnesses) witness_times_[index] = context_.GetTime();
   // The payloads travel in both directions, but a firewall can refuse connections in one.
+  const std::array<std::pair<ServerIndex, ServerIndex>, 5> links = {{{first, server_index},
+                                                                     {server_index, second},
+                                                                     {second, server_index},
+                                                                     {server_index, first},
+                                                                     {first, second}}};
   std::vector<Task<std::optional<uint64_t>>> measurements;
-  for (const auto& [source, destination] : {std::pair(first, second),
-                                            {first, server_index},
-                                            {second, server_index},
-                                            {server_index, first},
-                                            {server_index, second}}) {
+  for (const auto& [source, destination] : std::span(links).first(is_complete ? 5 : 2))
     measurements.push_back(MeasureLink(source, destination, target_rate));
-  }
-  const std::vector<std::optional<uint64_t>> rates =
+  std::vector<std::optional<uint64_t>> rates =
       co_await WaitForAll(context_.runtime, std::move(measurements));
+  rates.resize(links.size());
   // A server that has stopped meanwhile is silent, not slow.
   if (!context_.IsActive() || FindRecentHeartbeat(server_index) == nullptr)
     co_return Verdict::kUnknown;
   if (IsHostBusy(server_index)) co_return Verdict::kFast;
-  const uint64_t witness_rate = rates[0].value_or(0);
+  const uint64_t witness_rate = rates[4].value_or(0);
   const bool has_reference = witness_rate >= target_rate;
   const uint64_t min_rate =
       has_reference ? std::min(target_rate, witness_rate / kWitnessRateDivisor) : target_rate;
-  const auto is_slow = [&](size_t index) { return rates[index].value_or(min_rate) < min_rate; };
-  if (has_reference && ((is_slow(1) && is_slow(2)) || (is_slow(3) && is_slow(4))))
-    co_return Verdict::kSlow;
   const auto is_fast = [&](size_t index) { return rates[index].value_or(0) >= min_rate; };
-  co_return (is_fast(1) || is_fast(2)) && (is_fast(3) || is_fast(4)) ? Verdict::kFast
-                                                                     : Verdict::kUnknown;
+  if ((is_fast(0) || is_fast(2)) && (is_fast(1) || is_fast(3))) co_return Verdict::kFast;
+  const auto is_slow = [&](size_t index) { return rates[index].value_or(min_rate) < min_rate; };
+  const bool is_confirmed =
+      has_reference && ((is_slow(0) && is_slow(2)) || (is_slow(1) && is_slow(3)));
+  co_return (is_complete ? is_confirmed : is_slow(0) || is_slow(1)) ? Verdict::kSlow
+                                                                    : Verdict::kUnknown;
 }
 
 Task<std::optional<uint64_t>> LinkChecker::MeasureLink(ServerIndex source, ServerIndex destination,
@@ -185,8 +201,11 @@ std::optional<LinkChecker::Witnesses> LinkChecker::ChooseWitnesses(ServerIndex s
       const proto::Heartbeat* heartbeat = FindRecentHeartbeat(index);
       if (heartbeat == nullptr || IsSlow(index)) continue;
       // The link between two zones is no fault of one server either.
-      const int rank =
-          (candidate.zone == server.zone ? 2 : 0) + (heartbeat->is_link_busy() ? 0 : 1);
+      const auto witness_time = witness_times_.find(index);
+      const bool is_loaded = heartbeat->is_link_busy() ||
+                             (witness_time != witness_times_.end() &&
+                              witness_time->second > context_.GetTime() - kMinCheckInterval);
+      const int rank = (candidate.zone == server.zone ? 2 : 0) + (is_loaded ? 0 : 1);
       if (rank <= best_rank) continue;
       best_rank = rank;
       witness = index;

@@ -3,8 +3,10 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <span>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "master/control/work_queue.h"
 #include "proto/link_check.pb.h"
@@ -23,8 +25,10 @@ class LinkChecker {
   // `on_change` is called when IsSlow() has changed for a server.
   LinkChecker(LeaderContext& context, std::function<void(ServerIndex)> on_change);
 
-  // Checks the server soon, unless its traffic explains a delay.
-  void RequestCheck(ServerIndex server_index);
+  // Checks the servers of a late transfer soon, unless their traffic explains the delay, or the
+  // silence of another one.
+  void RequestChecks(std::span<const DiskIndex> disks);
+  bool HasRequestedChecks() const { return !requested_servers_.empty(); }
   // Checks the servers of the disks that `heartbeat` reports, and its sender.
   void RecordReports(ServerIndex sender_index, const proto::Heartbeat& heartbeat);
   proto::CheckLinksResponse CheckLinks(const proto::CheckLinksRequest& request);
@@ -35,8 +39,11 @@ class LinkChecker {
   enum class Verdict { kFast, kSlow, kUnknown };
   using Witnesses = std::array<ServerIndex, 2>;
 
+  void RequestCheck(ServerIndex server_index);
   Task<absl::Status> CheckServer(ServerIndex server_index);
-  Task<Verdict> MeasureServer(ServerIndex server_index);
+  // Unless `is_complete`, it measures only one link of each witness, which cannot exclude a fault
+  // of that witness.
+  Task<Verdict> MeasureServer(ServerIndex server_index, bool is_complete);
   // The bytes per second, or nullopt if `source` does not report them.
   Task<std::optional<uint64_t>> MeasureLink(ServerIndex source, ServerIndex destination,
                                             uint64_t target_rate);
@@ -51,8 +58,11 @@ class LinkChecker {
   WorkQueue<ServerIndex> queue_;
   // The boot that was measured. A restart ends the verdict.
   absl::btree_map<ServerIndex, uint64_t> slow_boot_ids_;
-  // The earliest start of a server's next check, which is kNoDeadline during one.
+  // Those whose check waits or runs, apart from the periodic checks of slow servers.
+  absl::btree_set<ServerIndex> requested_servers_;
+  // The earliest start of a server's next check.
   absl::btree_map<ServerIndex, TimePoint> check_times_;
+  absl::btree_map<ServerIndex, TimePoint> witness_times_;
 };
 
 }  // namespace rackfs

@@ -341,6 +341,9 @@ void ServerMonitor::RefreshDisk(DiskIndex disk_index, const Server& server,
                                 .disk_bandwidth = health->bandwidth()};
     view.transfer_bandwidth = health->transfer_bandwidth();
   }
+  std::optional<TimePoint>& slow_since = disk_times_[disk_index].slow_since;
+  TrackDuration(view.is_slow, context_.GetTime(), slow_since);
+  last_slow_time_ = std::max(last_slow_time_, slow_since.value_or(TimePoint::min()));
   context_.GetCatalog().PutDisk(disk_index, view);
   callbacks_.on_disk_refreshed(disk_index);
 

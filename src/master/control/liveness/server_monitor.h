@@ -55,6 +55,12 @@ class ServerMonitor {
     return server_index < servers_.size() && servers_[server_index].is_live;
   }
   bool IsInMaintenance(const ServerRecord& server) const;
+  // True if DiskView::is_slow is set, and was not at `time`.
+  bool HasBecomeSlow(DiskIndex disk_index, TimePoint time) const {
+    return disk_index < disk_times_.size() && disk_times_[disk_index].slow_since > time;
+  }
+  // When a disk has last become slow.
+  TimePoint GetLastSlowTime() const { return last_slow_time_; }
   LinkChecker& GetLinkChecker() { return link_checker_; }
   const LinkChecker& GetLinkChecker() const { return link_checker_; }
   const proto::ClusterStatus::Traffic& GetTraffic() const { return traffic_; }
@@ -82,6 +88,7 @@ class ServerMonitor {
     TimePoint refresh_time;
     std::optional<bool> is_failing;
     std::optional<TimePoint> dead_since;
+    std::optional<TimePoint> slow_since;
   };
 
   Task<> RefreshContinuously();
@@ -141,6 +148,7 @@ class ServerMonitor {
   absl::btree_set<ServerIndex> changed_servers_;
   absl::btree_set<ServerIndex> dying_servers_;
   TimePoint repair_expectation_end_ = TimePoint::min();
+  TimePoint last_slow_time_ = TimePoint::min();
   std::vector<Server> servers_;
   size_t probed_index_ = 0;
   std::vector<DiskTimes> disk_times_;

@@ -12,10 +12,6 @@
 namespace rackfs {
 namespace {
 
-// With 200 ms for the refreshes of the silence and of the result, this is shorter than a client's
-// detection of a silent server, so that its next chunk avoids that rack.
-constexpr Duration kLateHeartbeatAge = 400ms;
-
 // Each placement searches the late disks, so their number is limited to this or to two mean racks.
 constexpr size_t kMinLateDiskLimit = 512;
 

@@ -4,6 +4,10 @@
 
 namespace rackfs {
 
+// With 200 ms for the refreshes of the silence and of the result, this is shorter than a client's
+// detection of a silent server, so that its next chunk avoids that rack.
+inline constexpr Duration kLateHeartbeatAge = 400ms;
+
 // Returns up to `max_count` writable disks that live chunkservers in two racks cannot reach, or
 // whose own server cannot reach two racks. Failures with one rack can be that rack's own fault.
 DiskList FindDisksUnreachableByPeers(const LeaderContext& context, size_t max_count);

@@ -147,8 +147,11 @@ absl::StatusOr<DiskList> PlaceColdParity(const DiskCatalog& catalog, ColdLayout 
                                          absl::FunctionRef<uint64_t(uint64_t)> get_random_below) {
   DiskList disks;
   while (disks.size() < parity_count) {
-    const std::optional<DiskIndex> disk =
-        ChooseColdDisk(catalog, layout, [](DiskIndex) { return true; }, get_random_below);
+    std::optional<DiskIndex> disk = ChooseColdDisk(
+        catalog, layout, [&](DiskIndex index) { return !catalog.GetDisk(index).is_slow; },
+        get_random_below);
+    if (!disk)
+      disk = ChooseColdDisk(catalog, layout, [](DiskIndex) { return true; }, get_random_below);
     if (!disk) {
       return absl::UnavailableError(absl::StrFormat(
           "too few servers are writable for cold parity: placed_count=%d parity_count=%d",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "protocol/chunkserver_methods.h"
 
@@ -41,7 +42,7 @@ Task<OutcomesByChunk> RemoteRepairJob::ResumeJob() {
   // The job may be running until the destination has replied. One of release 0.1.0 then stops it.
   do {
     reply = co_await CallDestination(BuildRequest(handover_.GetLeadTime()), 0s);
-  } while (!reply.ok() && co_await context_.Sleep(kResumeRetryInterval) &&
+  } while (!reply.ok() && !is_abandoned_ && co_await context_.Sleep(kResumeRetryInterval) &&
            context_.GetTime() < deadline_ &&
            context_.GetServers().IsDiskAvailable(*task_.destination));
   reply = co_await FinishJob(std::move(reply));
@@ -53,6 +54,12 @@ Task<OutcomesByChunk> RemoteRepairJob::ResumeJob() {
 
 Task<> RemoteRepairJob::CancelJob() {
   if ((co_await UpdateJob(/*cancels_job=*/true)).ok()) is_cancelled_ = true;
+}
+
+void RemoteRepairJob::AbandonJob() {
+  if (!context_.IsActive() || std::exchange(is_abandoned_, true)) return;
+  context_.SpawnWithResult(UpdateJob(/*cancels_job=*/true));
+  if (pending_reply_) pending_reply_->SetValue(absl::CancelledError());
 }
 
 Task<> RemoteRepairJob::SendRate() { (co_await UpdateJob(/*cancels_job=*/false)).IgnoreError(); }
@@ -129,11 +136,13 @@ Task<RemoteRepairJob::Reply> RemoteRepairJob::CallDestination(proto::RepairRepli
     return context_.GetServers().GetServerOfDisk(*task_.destination).boot_id;
   };
   const auto boot_id = get_boot_id();
-  Reply reply = co_await context_.CallServerOfDisk(kRepairReplicasMethod, *task_.destination,
-                                                   std::move(request), deadline_ - start_time);
+  if (is_abandoned_) co_return absl::CancelledError();
+  pending_reply_ = context_.SpawnWithResult(context_.CallServerOfDisk(
+      kRepairReplicasMethod, *task_.destination, std::move(request), deadline_ - start_time));
+  Reply reply = (co_await pending_reply_->TakeValue()).value_or(absl::CancelledError());
   if (reply.ok() || GetReason(reply.status()) == ErrorReason::kNotSent) co_return reply;
   const TimePoint end_time = start_time + transfer_time;
-  while (context_.GetTime() < end_time && !is_cancelled_ &&
+  while (context_.GetTime() < end_time && !is_cancelled_ && !is_abandoned_ &&
          context_.CheckCallable(*task_.destination).ok() && get_boot_id() == boot_id) {
     co_await context_.Sleep(std::min(end_time - context_.GetTime(), kDestinationCheckInterval));
   }

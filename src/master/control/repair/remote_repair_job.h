@@ -35,6 +35,10 @@ class RemoteRepairJob {
   // effect if it overtakes the start of the job, so the caller repeats it.
   Task<> CancelJob();
 
+  // Ends that call at once, and sends one cancellation. Only for a destination that is too slow to
+  // use the rates.
+  void AbandonJob();
+
   // True once the rates of the task are being released, so that they must not change.
   bool IsEnding() const { return is_ending_; }
 
@@ -68,7 +72,9 @@ class RemoteRepairJob {
   const TimePoint deadline_;
   // The destination has acknowledged CancelJob().
   bool is_cancelled_ = false;
+  bool is_abandoned_ = false;
   bool is_ending_ = false;
+  std::optional<Promise<Reply>> pending_reply_;
   SizesByChunk exceeding_file_sizes_;
 };
 

@@ -1,6 +1,7 @@
 #include "master/control/repair/repair_dispatcher.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "common/metrics.h"
@@ -223,17 +224,27 @@ bool RepairDispatcher::IsBlockedByDestination(const RepairTask& task) const {
                                     GetMinCapacity(task.resources));
 }
 
-bool RepairDispatcher::ShouldReplaceDestination(const RepairTask& task) const {
+bool RepairDispatcher::ShouldReplaceDestination(const RepairTask& task,
+                                                TimePoint start_time) const {
   // Later attempts wait, so that a copy also ends if every disk stalls during each attempt.
   if (!context_.IsActive() || task.request.expiry_count > 0) return false;
   const DiskCatalog& catalog = context_.GetCatalog();
-  return catalog.GetDisk(*task.destination).is_unhealthy &&
+  return (catalog.GetDisk(*task.destination).is_unhealthy ||
+          dependencies_.monitor.HasBecomeSlow(*task.destination, start_time)) &&
          catalog.HasDestination(task.request.kept_disks);
+}
+
+void RepairDispatcher::RequestLinkChecks(const RepairTask& task) {
+  if (!context_.IsActive()) return;
+  DiskList disks = task.sources;
+  disks.push_back(*task.destination);
+  dependencies_.monitor.GetLinkChecker().RequestChecks(disks);
 }
 
 Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, RemoteRepairJob& job,
                                       Task<OutcomesByChunk> execution, TimePoint expiry_time) {
-  const TimePoint end_time = context_.GetTime() + task.GetNominalDuration();
+  const TimePoint start_time = context_.GetTime();
+  const TimePoint end_time = start_time + task.GetNominalDuration();
   const Promise<OutcomesByChunk> promise = StartTask(context_.runtime, std::move(execution));
   bool is_cancelled = false;
   std::optional<OutcomesByChunk> outcomes;
@@ -243,8 +254,10 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
     if (task.is_concurrent) check_time = std::clamp(end_time, now + kRaiseInterval, check_time);
     outcomes = co_await promise.TakeValue(check_time);
     if (outcomes) break;
-    task.has_expired = ShouldReplaceDestination(task);
+    if (context_.GetTime() >= end_time + kSupervisionInterval) RequestLinkChecks(task);
+    task.has_expired = ShouldReplaceDestination(task, start_time);
     if (task.has_expired || IsBlockedByDestination(task)) {
+      if (dependencies_.monitor.HasBecomeSlow(*task.destination, start_time)) job.AbandonJob();
       // The cancellation may fail, so the chunks do not wait for it. The rates do.
       co_await FinishCopies(task, task_id, FillOutcomes(task, proto::REPLICA_OUTCOME_RETRY));
       while (!co_await promise.TakeValue(context_.GetTime() + kSupervisionInterval)) {
@@ -263,6 +276,8 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
   absl::erase_if(*outcomes, [&](const auto& entry) {
     return is_cancelled && entry.second == proto::REPLICA_OUTCOME_RETRY;
   });
+  if (std::ranges::count(std::views::values(*outcomes), proto::REPLICA_OUTCOME_RETRY) > 0)
+    RequestLinkChecks(task);
   for (const auto& [chunk_id, file_bytes] : job.GetExceedingFileSizes()) {
     if (context_.IsActive()) dependencies_.tracker.RecordFileBytes(chunk_id, file_bytes);
     outcomes->erase(chunk_id);

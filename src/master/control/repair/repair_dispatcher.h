@@ -16,7 +16,7 @@ namespace rackfs {
 class RepairDispatcher {
  public:
   struct Dependencies {
-    const ServerMonitor& monitor;
+    ServerMonitor& monitor;
     RedundancyTracker& tracker;
     ReplicaChecker& checker;
     RepairScheduler& scheduler;
@@ -71,9 +71,11 @@ class RepairDispatcher {
   // True if the destination of `task` is not healthy, and a new task would be much faster.
   bool IsBlockedByDestination(const RepairTask& task) const;
 
-  // True if the destination of `task` reports a stall or errors, another rack or disk can replace
-  // it, and no earlier attempt for its chunks has expired.
-  bool ShouldReplaceDestination(const RepairTask& task) const;
+  // True if the destination of `task` reports a stall or errors or has become slow since
+  // `start_time`, another rack or disk can replace it, and no earlier attempt for its chunks has
+  // expired.
+  bool ShouldReplaceDestination(const RepairTask& task, TimePoint start_time) const;
+  void RequestLinkChecks(const RepairTask& task);
 
   // Ends the task with the result of `execution`, which must wait for `job`. Cancels the job once a
   // restart is faster, and then omits the outcomes that the cancellation causes. Concurrent copies

@@ -1,0 +1,141 @@
+// The leader names a chunkserver as slow only for a fault of its own link.
+
+#include "protocol/cluster_status.h"
+#include "protocol/link_check_methods.h"
+#include "runtime/synchronization.h"
+#include "simulation/harness/control_fixture.h"
+#include "simulation/harness/slow_server_faults.h"
+
+namespace rackfs {
+namespace {
+
+using Names = std::set<std::string>;
+
+class LinkCheckTest : public ControlTest {
+ protected:
+  LinkCheckTest() { options_.master.chunk_bytes = 64 * kMiB; }
+
+  // Reports every disk once a second, as a faulty client might. Returns all servers that the status
+  // has called slow meanwhile.
+  Names ReportAllDisks(Duration duration) {
+    const ServerTable& servers =
+        cluster_->FindLeader()->master->GetState()->GetClusterState().GetServers();
+    proto::CheckLinksRequest request;
+    for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk)
+      request.add_disk_ids(servers.GetDisk(disk).disk_id);
+    Runtime& runtime = client_.process->GetRuntime();
+    if (rpc_ == nullptr)
+      rpc_ =
+          &client_.process->CreateComponent<RpcClient>(runtime, cluster_->GetServerClientOptions());
+    Names names;
+    for (const TimePoint end_time = GetWorld().GetTime() + duration;
+         GetWorld().GetTime() < end_time; GetWorld().RunFor(1s)) {
+      EXPECT_OK(client_.RunTask(rpc_->Call(kCheckLinksMethod,
+                                           SimulatedCluster::GetAddress(*cluster_->FindLeader()),
+                                           request, {.deadline = runtime.GetTime() + 10s})));
+      names.merge(ListSlowServers());
+    }
+    return names;
+  }
+
+  Names ListSlowServers() {
+    Names names;
+    const proto::ClusterStatus status = FetchStatus();
+    for (const proto::ClusterStatus::Fault& fault : status.faults()) {
+      if (fault.state() == kSlowState) names.insert(fault.server());
+    }
+    return names;
+  }
+
+  void SetLinkRate(const ServerNode& node, uint64_t bytes_per_second) {
+    node.host->GetInterface().ingress.bytes_per_second = bytes_per_second;
+    node.host->GetInterface().egress.bytes_per_second = bytes_per_second;
+  }
+
+  RpcClient* rpc_ = nullptr;
+};
+
+TEST_F(LinkCheckTest, OnlyTheServerWithTheSlowLinkIsNamedUntilItRecovers) {
+  StartCluster(1);
+  ServerNode& node = cluster_->GetNode("chunkserver2-0");
+  InjectFault(node, SlowServerFault::kSlowLink);
+  EXPECT_EQ(ReportAllDisks(30s), Names({node.GetName()}));
+
+  SetLinkRate(node, options_.bandwidth.host_bandwidth);
+  GetWorld().RunFor(10s);
+
+  EXPECT_EQ(ListSlowServers(), Names());
+}
+
+TEST_F(LinkCheckTest, ServerThatReachesNoPeerCondemnsNoneOfThem) {
+  StartCluster(1);
+  std::vector<std::string> peer_names;
+  for (const ServerNode* node : SelectNodes()) peer_names.push_back(node->GetName());
+  std::erase(peer_names, "chunkserver2-0");
+  GetWorld().GetNetwork().Partition({"chunkserver2-0"}, peer_names);
+
+  EXPECT_EQ(ReportAllDisks(30s), Names({"chunkserver2-0"}));
+}
+
+TEST_F(LinkCheckTest, SlowServerReceivesNoNewChunk) {
+  options_.master.chunk_bytes = kMiB;
+  StartCluster(30);
+  ServerNode& node = cluster_->GetNode("chunkserver2-0");
+  InjectFault(node, SlowServerFault::kSlowLink);
+  ASSERT_EQ(ReportAllDisks(15s), Names({node.GetName()}));
+
+  client_ = cluster_->StartClient("writer");
+  ASSERT_OK(WriteFile("/data/later"));
+
+  ASSERT_OK_AND_ASSIGN(const FileLayout layout,
+                       client_.RunTask(client_.core->LocateFile("/data/later")));
+  for (const auto& extent : layout.extents) {
+    for (const auto& replica : extent.replicas) EXPECT_NE(replica.server_name, node.GetName());
+  }
+}
+
+TEST_F(LinkCheckTest, FaultBetweenTwoServersNamesNeither) {
+  StartCluster(1);
+  GetWorld().GetNetwork().Partition({"chunkserver2-0"}, {"chunkserver3-0"});
+
+  EXPECT_EQ(ReportAllDisks(30s), Names());
+}
+
+TEST_F(LinkCheckTest, LinkAtItsConfiguredRateIsNotSlow) {
+  options_.node_bandwidths["chunkserver2-0"] = {.host_bandwidth = 1'000'000};
+  StartCluster(1);
+
+  EXPECT_EQ(ReportAllDisks(30s), Names());
+}
+
+TEST_F(LinkCheckTest, PausedServerIsNotSlow) {
+  StartCluster(1);
+  SimulatedProcess& process = *cluster_->GetNode("chunkserver2-0").process;
+  process.Pause();
+  EXPECT_EQ(ReportAllDisks(2s), Names());
+  process.Resume();
+
+  EXPECT_EQ(ReportAllDisks(10s), Names());
+}
+
+// The parameter is the rate of all links, whose configured bandwidth is 5 MB/s.
+class SaturatedLinkTest : public LinkCheckTest, public ::testing::WithParamInterface<uint64_t> {};
+
+TEST_P(SaturatedLinkTest, QueueingIsNotSlowness) {
+  options_.bandwidth.host_bandwidth = 5'000'000;
+  options_.chunkserver.cache_bytes = 0;
+  StartCluster(8);
+  for (const ServerNode* node : SelectNodes()) SetLinkRate(*node, GetParam());
+  std::vector<Promise<absl::StatusOr<Buffer>>> reads;
+  for (int index = 0; index < 40; ++index) {
+    const ClientNode reader = cluster_->StartClient(absl::StrCat("reader", index));
+    reads.push_back(StartTask(reader.process->GetRuntime(), reader.core->ReadFile("/data/file")));
+  }
+
+  EXPECT_EQ(ReportAllDisks(15s), Names());
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, SaturatedLinkTest, ::testing::Values(5'000'000, 500'000));
+
+}  // namespace
+}  // namespace rackfs
