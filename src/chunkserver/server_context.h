@@ -17,10 +17,14 @@
 #include "chunkserver/service/peer_monitor.h"
 #include "chunkserver/service/receive_window_sharer.h"
 #include "chunkserver/service/write_credits.h"
+#include "protocol/source_monitor.h"
 #include "rpc/credentials.h"
 #include "rpc/rpc_client.h"
 
 namespace rackfs {
+
+// Differs from the lanes that carry data.
+inline constexpr uint32_t kLoadProbeLane = 103;
 
 // Counts the payload bytes of one kind of traffic, for the heartbeat and as a metric.
 class TrafficCounter {
@@ -79,6 +83,8 @@ struct ServerContext {
   TrafficCounter scrub_reads{"scrub"};
   RpcClient rpc_client;
   PeerMonitor peer_monitor{runtime, rpc_client};
+  SourceMonitor source_monitor{runtime, rpc_client, kLoadProbeLane,
+                               [this](DiskId disk_id) { peer_monitor.RecordSlowDisk(disk_id); }};
   std::vector<std::unique_ptr<ServedDisk>> disks;
   // Requests and repair jobs that started before the replacement may still use these.
   std::vector<std::unique_ptr<ServedDisk>> replaced_disks;

@@ -109,8 +109,10 @@ struct ClientContext {
   size_t pending_frame_count = 0;
   WriteHealth write_health{runtime};
   LinkReporter link_reporter{runtime, masters, write_health};
-  ReadHealth read_health{runtime, config.rack};
-  CacheReader cache_reader{runtime, rpc, masters};
+  SourceMonitor source_monitor{runtime, rpc, kControlLane,
+                               [this](DiskId disk_id) { link_reporter.ReportSlowDisk(disk_id); }};
+  ReadHealth read_health{runtime, source_monitor, config.rack};
+  CacheReader cache_reader{runtime, rpc, masters, source_monitor};
   // When a replica last answered a request of CheckFile().
   TimePoint verification_time = TimePoint::min();
   ChunkPool chunk_pool{*this};

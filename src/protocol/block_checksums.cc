@@ -25,7 +25,8 @@ VerifiedRange VerifyReadReply(const proto::ReadChunkResponse& reply, const Buffe
   // All offsets below are relative to the payload.
   const uint64_t range_start = offset - reply.offset();
   const uint64_t range_end = range_start + length;
-  VerifiedRange range{.prefers_large_reads = reply.prefers_large_reads(),
+  VerifiedRange range{.slow_sources = {reply.slow_sources().begin(), reply.slow_sources().end()},
+                      .prefers_large_reads = reply.prefers_large_reads(),
                       .has_seeks = reply.has_seeks(),
                       .bandwidth = reply.bandwidth()};
   uint64_t block_start = 0;

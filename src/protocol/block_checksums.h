@@ -28,6 +28,7 @@ struct VerifiedRange {
   // True if the prefix ends at a checksum mismatch or the reply is malformed.
   bool is_corrupt = false;
   // As in the reply.
+  std::vector<proto::ReplicaLocation> slow_sources;
   bool prefers_large_reads = false;
   bool has_seeks = false;
   uint64_t bandwidth = 0;

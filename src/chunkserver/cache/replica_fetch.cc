@@ -62,20 +62,34 @@ Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
     return !server.peer_monitor.GetUnreachableDiskIds().contains(replica.disk_id());
   });
   if (replicas.empty()) replicas.assign(grant.replicas().begin(), grant.replicas().end());
+  if (replicas.empty()) co_return range;
+  std::ranges::rotate(replicas,
+                      replicas.begin() + static_cast<int>(offset / kRunBytes % replicas.size()));
+  // A reader can decode a chunk whose only copy is slow. This error sends it to the replicas.
+  const absl::Status slow_replicas_error = absl::AbortedError("all replicas are slow");
+  if (std::ranges::all_of(
+          replicas, [&](const auto& replica) { return server.source_monitor.IsSlow(replica); }))
+    co_return slow_replicas_error;
+  const Alternative last_alternative = {Alternative::Kind::kOtherTask,
+                                        server.bandwidth_estimator.GetEstimate().guaranteed_rate};
   bool has_busy_replica = false;
-  for (size_t attempt = 0; attempt < replicas.size() && !range.ok(); ++attempt) {
-    const proto::ReplicaLocation& replica =
-        replicas[(offset / kRunBytes + attempt) % replicas.size()];
+  for (SourceQueue queue(server.source_monitor, ListFetchSources(replicas), last_alternative);
+       !queue.IsEmpty() && !range.ok();) {
+    const proto::ReplicaLocation& replica = replicas[queue.TakeIndex()];
     request.set_disk_id(replica.disk_id());
     const TimePoint deadline = std::min(context.deadline, server.runtime.GetTime() + kFetchTimeout);
-    range = co_await FetchRange(server, replica.address(), grant.chunk_id(), request,
-                                {.deadline = deadline,
-                                 .lane = kFetchLane,
-                                 .team_id = context.team_id,
-                                 .silence_timeout = kDefaultSilenceTimeout,
-                                 .max_extension = context.deadline - deadline});
-    if (absl::IsDeadlineExceeded(range.status()) ||
-        GetReason(range.status()) == ErrorReason::kOverloaded) {
+    auto fetch = FetchRange(server, replica.address(), grant.chunk_id(), request,
+                            {.deadline = deadline,
+                             .lane = kFetchLane,
+                             .team_id = context.team_id,
+                             .silence_timeout = kDefaultSilenceTimeout,
+                             .max_extension = context.deadline - deadline});
+    range = co_await server.source_monitor.FetchUnlessSlow(
+        FetchSource::FromReplica(replica), length, std::move(fetch), queue.GetAlternative());
+    if (IsSlowSourceError(range.status())) {
+      if (!queue.RequeueSource()) co_return slow_replicas_error;
+    } else if (absl::IsDeadlineExceeded(range.status()) ||
+               GetReason(range.status()) == ErrorReason::kOverloaded) {
       has_busy_replica = true;
     } else if (absl::IsUnavailable(range.status()) &&
                !GetDetail(range.status(), ErrorDetail::kDiskId)) {

@@ -42,6 +42,7 @@ Task<IoQueue::Slot> IoQueue::AcquireSlot(const IoRequest& request, TimePoint dea
 
 void IoQueue::ReleaseSlot(const DiskScheduler::Grant& grant) {
   scheduler_.CompleteRequest(runtime_.GetTime(), grant);
+  completed_seconds_.AddAmount(runtime_.GetTime(), ToSeconds(grant.cost));
   state_change_.NotifyOne();
 }
 

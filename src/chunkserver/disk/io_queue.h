@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "chunkserver/disk/disk_scheduler.h"
+#include "common/decaying_sum.h"
 #include "runtime/synchronization.h"
 
 namespace rackfs {
@@ -37,6 +38,10 @@ class IoQueue {
     scheduler_.ChargeRepairBytes(runtime_.GetTime(), length);
   }
 
+  // The cost of the requests that have completed in about the last second, as a
+  // fraction of it. It stays low on a disk that is slow, however long its queue is.
+  double GetUtilization() const { return completed_seconds_.GetValue(runtime_.GetTime()); }
+
   const DiskScheduler& GetScheduler() const { return scheduler_; }
 
  private:
@@ -58,6 +63,7 @@ class IoQueue {
   Runtime& runtime_;
   DiskScheduler scheduler_;
   ConditionVariable state_change_;
+  DecayingSum completed_seconds_;
   bool is_dispatcher_running_ = false;
 };
 

@@ -29,13 +29,15 @@ constexpr uint32_t kDecodingLane = 101;
 class DegradedRead {
  public:
   DegradedRead(ServerContext& server, ServedDisk& disk, const RequestContext& context,
-               const proto::ChunkGrant& grant, proto::StripeLayout& stripe)
+               const proto::ChunkGrant& grant, proto::StripeLayout& stripe,
+               std::vector<DiskId> slow_disk_ids)
       : server_(server),
         context_(context),
         grant_(grant),
         stripe_(stripe),
         reader_(server, disk, stripe, /*bytes_per_second=*/0, context.deadline) {
-    reader_.DecodeForClient(std::bind_front(&DegradedRead::FetchMember, this));
+    reader_.DecodeForClient(std::bind_front(&DegradedRead::FetchMember, this),
+                            std::move(slow_disk_ids));
   }
 
   Task<absl::StatusOr<BlockRange>> ReadRange(uint64_t offset, uint64_t length) {
@@ -62,16 +64,23 @@ class DegradedRead {
 
  private:
   Task<absl::StatusOr<Buffer>> ReadPrefix(uint64_t offset, uint64_t length) {
+    const auto& members = stripe_.members();
+    const auto member = std::ranges::find(members, grant_.chunk_id(), [](const auto& candidate) {
+      return candidate.chunk().chunk_id();
+    });
+    const bool has_replica = member != members.end() && !member->sources().empty();
+    const auto index = static_cast<int>(member - members.begin());
     const uint64_t block_length = GetBlockLength(offset, length);
     absl::Status replica_error = absl::DataLossError("no replica is listed");
     uint64_t slice_length = std::min(length, ChooseSliceBytes() - offset % kBlockBytes);
-    for (int index = 0; index < stripe_.members_size(); ++index) {
-      const proto::StripeLayout::Member& member = stripe_.members(index);
-      if (member.chunk().chunk_id() != grant_.chunk_id() || member.sources().empty()) continue;
-      absl::StatusOr<Buffer> data = co_await FetchPrefix(index, offset, length);
+    bool has_slow_replica = has_replica && reader_.IsMemberSlow(index);
+    if (has_replica && !has_slow_replica) {
+      absl::StatusOr<Buffer> data =
+          co_await FetchPrefix(index, offset, length, {Alternative::Kind::kOtherSource});
       // Decoding would multiply the load that has caused a refusal.
       if (data.ok() || GetReason(data.status()) == ErrorReason::kOverloaded) co_return data;
       replica_error = data.status();
+      has_slow_replica = IsSlowSourceError(replica_error);
       // Damaged replicas may have the next block, but a silent one would delay each.
       if (absl::IsDataLoss(replica_error)) slice_length = block_length;
     }
@@ -85,6 +94,8 @@ class DegradedRead {
     static auto& decoded_bytes = GetCounter("rackfs_chunkserver_decoded_read_bytes_total",
                                             "Bytes that were decoded for clients");
     if (data.ok()) decoded_bytes.Increment(static_cast<int64_t>(data->size()));
+    if (!data.ok() && has_slow_replica && GetReason(data.status()) != ErrorReason::kOverloaded)
+      co_return co_await FetchPrefix(index, offset, length, Alternative());
     if (absl::IsDataLoss(data.status()) && !absl::IsDataLoss(replica_error))
       co_return replica_error;
     co_return data;
@@ -98,18 +109,20 @@ class DegradedRead {
                       kMaxSliceBytes);
   }
 
-  Task<absl::StatusOr<Buffer>> FetchMember(size_t index, uint64_t offset, uint64_t length) {
+  Task<absl::StatusOr<Buffer>> FetchMember(size_t index, uint64_t offset, uint64_t length,
+                                           Alternative alternative) {
     std::vector<Buffer> parts;
     for (const uint64_t end = offset + length; offset < end; offset += parts.back().size()) {
-      CO_ASSIGN_OR_RETURN(Buffer part,
-                          co_await FetchPrefix(static_cast<int>(index), offset, end - offset));
+      CO_ASSIGN_OR_RETURN(Buffer part, co_await FetchPrefix(static_cast<int>(index), offset,
+                                                            end - offset, alternative));
       parts.push_back(std::move(part));
     }
     co_return Buffer::Concatenate(parts);
   }
 
   // Returns DataLoss only if every source lacks the first block.
-  Task<absl::StatusOr<Buffer>> FetchPrefix(int index, uint64_t offset, uint64_t length) {
+  Task<absl::StatusOr<Buffer>> FetchPrefix(int index, uint64_t offset, uint64_t length,
+                                           Alternative alternative) {
     proto::StripeLayout::Member& member = *stripe_.mutable_members(index);
     const ChunkId chunk_id = member.chunk().chunk_id();
     proto::ReadChunkRequest request;
@@ -118,16 +131,22 @@ class DegradedRead {
     request.set_length(length);
     absl::Status error = absl::DataLossError(absl::StrFormat(
         "no source supplies the block: chunk_id=%016x offset=%d", chunk_id, offset));
-    auto& sources = *member.mutable_sources();
-    for (int attempt = 0; attempt < sources.size(); ++attempt) {
-      request.set_disk_id(sources[0].disk_id());
-      const auto reply =
-          co_await server_.rpc_client.Call(kReadChunkMethod, sources[0].address(), request,
-                                           {.deadline = context_.deadline,
-                                            .lane = kDecodingLane,
-                                            .team_id = context_.team_id,
-                                            .silence_timeout = kSourceSilenceTimeout});
+    const std::vector<FetchSource> sources = ListFetchSources(member.sources());
+    for (SourceQueue queue(server_.source_monitor, sources, alternative); !queue.IsEmpty();) {
+      const FetchSource& source = sources[queue.TakeIndex()];
+      request.set_disk_id(source.disk_id);
+      auto call = server_.rpc_client.Call(kReadChunkMethod, source.address, request,
+                                          {.deadline = context_.deadline,
+                                           .lane = kDecodingLane,
+                                           .team_id = context_.team_id,
+                                           .silence_timeout = kSourceSilenceTimeout});
+      const auto reply = co_await server_.source_monitor.FetchUnlessSlow(
+          source, length, std::move(call), queue.GetAlternative());
       const absl::Status& status = reply.status();
+      if (IsSlowSourceError(status)) {
+        if (!queue.RequeueSource()) co_return status;
+        continue;
+      }
       if (reply.ok()) {
         VerifiedRange range =
             VerifyReadReply(reply->header, reply->payload, chunk_id, offset, length);
@@ -137,7 +156,10 @@ class DegradedRead {
                  !absl::IsOutOfRange(status)) {
         error = status;
       }
-      std::rotate(sources.pointer_begin(), sources.pointer_begin() + 1, sources.pointer_end());
+      auto& locations = *member.mutable_sources();
+      const auto failed =
+          std::ranges::find(locations, source.disk_id, &proto::ReplicaLocation::disk_id);
+      std::rotate(failed, failed + 1, locations.end());
     }
     co_return error;
   }
@@ -177,13 +199,23 @@ std::optional<proto::StripeLayout> FindStripeToDecode(const proto::ChunkGrant& g
   return std::move(*decoding.mutable_stripe());
 }
 
+void AddSlowSources(const ServerContext& server, const proto::StripeLayout& stripe,
+                    proto::ReadChunkResponse& reply) {
+  for (const proto::StripeLayout::Member& member : stripe.members()) {
+    for (const proto::ReplicaLocation& source : member.sources()) {
+      if (server.source_monitor.IsSlowerThanOthers(source)) *reply.add_slow_sources() = source;
+    }
+  }
+}
+
 Task<absl::StatusOr<BlockRange>> ReadDegradedRange(ServerContext& server, ServedDisk& disk,
                                                    RequestContext context, proto::ChunkGrant grant,
                                                    proto::StripeLayout stripe, uint64_t offset,
-                                                   uint64_t length) {
+                                                   uint64_t length,
+                                                   std::vector<DiskId> slow_disk_ids) {
   CO_RETURN_IF_ERROR(ValidateStripeLayout(stripe));
   grant.clear_decoding_grant();
-  DegradedRead read(server, disk, context, grant, stripe);
+  DegradedRead read(server, disk, context, grant, stripe, std::move(slow_disk_ids));
   co_return co_await read.ReadRange(offset, length);
 }
 

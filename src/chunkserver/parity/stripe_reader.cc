@@ -1,6 +1,7 @@
 #include "chunkserver/parity/stripe_reader.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/stripe_layout.h"
 
@@ -108,16 +109,22 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
     co_return absl::InvalidArgumentError(
         absl::StrFormat("chunk is not one member of the stripe: chunk_id=%016x", chunk_id));
   }
-  std::ranges::sort(candidates, {},
-                    [&](size_t index) { return std::pair(members_[index].is_failing, index); });
+  std::ranges::sort(candidates, {}, [&](size_t index) {
+    return std::tuple(members_[index].is_failing, IsMemberSlow(index), index);
+  });
+  // A member that is left becomes a candidate again, after these.
+  const ptrdiff_t fast_count = std::ranges::count_if(candidates, [&](size_t index) {
+    return !members_[index].is_failing && !IsMemberSlow(index);
+  });
   const auto required_count =
       static_cast<ptrdiff_t>(code_.GetDataCount() + (client_fetcher_ ? 1 : 0));
   absl::Status error = absl::DataLossError("too few members have sources");
-  for (auto candidate = candidates.begin();;) {
+  for (ptrdiff_t tried_count = 0;;) {
     const ptrdiff_t missing_count =
         required_count - std::ranges::count_if(buffers, &std::optional<Buffer>::has_value);
     if (missing_count <= 0) break;
-    if (const ptrdiff_t deficit = missing_count - (candidates.end() - candidate); deficit > 0) {
+    if (const ptrdiff_t deficit = missing_count - (std::ssize(candidates) - tried_count);
+        deficit > 0) {
       if (client_fetcher_ && deficit == 1 && absl::IsDataLoss(error)) {
         error =
             absl::UnavailableError("no member is left for a check until the stripe is repaired");
@@ -125,9 +132,15 @@ Task<absl::StatusOr<Buffer>> StripeReader::DecodeRange(ChunkId chunk_id, uint64_
       co_return AddContext(
           error, absl::StrFormat("cannot decode: chunk_id=%016x offset=%d", chunk_id, offset));
     }
-    std::vector<size_t> indexes(candidate, candidate + missing_count);
-    candidate += missing_count;
-    const absl::Status status = co_await FetchMembers(std::move(indexes), offset, length, buffers);
+    const auto first = candidates.begin() + tried_count;
+    std::vector<size_t> indexes(first, first + missing_count);
+    tried_count += missing_count;
+    const bool has_spare_member = tried_count < fast_count;
+    const absl::Status status = co_await FetchMembers(
+        std::move(indexes), offset, length, buffers,
+        has_spare_member ? Alternative{Alternative::Kind::kOtherSource} : alternative_,
+        has_spare_member ? &candidates : nullptr);
+    if (IsSlowSourceError(status)) co_return status;
     if (!status.ok() && absl::IsDataLoss(error)) error = status;
   }
   CO_ASSIGN_OR_RETURN(const std::vector<Buffer> outputs,
@@ -147,18 +160,22 @@ Task<absl::StatusOr<Semaphore::Permit>> StripeReader::AcquireBuffers(uint64_t by
 }
 
 Task<absl::Status> StripeReader::FetchMembers(std::vector<size_t> indexes, uint64_t offset,
-                                              uint64_t length, MemberBuffers& buffers) {
+                                              uint64_t length, MemberBuffers& buffers,
+                                              Alternative alternative,
+                                              std::vector<size_t>* left_indexes) {
   std::vector<Task<absl::StatusOr<Buffer>>> fetches;
   fetches.reserve(indexes.size());
   for (const size_t index : indexes) {
-    fetches.push_back(
-        FetchMember(index, offset, ClipToMember(members_[index].chunk, offset, length)));
+    fetches.push_back(FetchMember(
+        index, offset, ClipToMember(members_[index].chunk, offset, length), alternative));
   }
   const auto results = co_await WaitForAll(server_.runtime, std::move(fetches));
   absl::Status status;
   for (size_t position = 0; position < indexes.size(); ++position) {
     if (results[position].ok()) {
       buffers[indexes[position]] = *results[position];
+    } else if (left_indexes != nullptr && IsSlowSourceError(results[position].status())) {
+      left_indexes->push_back(indexes[position]);
     } else if (status.ok() || absl::IsDataLoss(status)) {
       status = results[position].status();
     }
@@ -167,12 +184,12 @@ Task<absl::Status> StripeReader::FetchMembers(std::vector<size_t> indexes, uint6
 }
 
 Task<absl::StatusOr<Buffer>> StripeReader::FetchMember(size_t index, uint64_t offset,
-                                                       uint64_t length) {
+                                                       uint64_t length, Alternative alternative) {
   if (length == 0) co_return Buffer();
   Member& member = members_[index];
   if (client_fetcher_) {
-    absl::StatusOr<Buffer> data = co_await client_fetcher_(index, offset, length);
-    member.is_failing = !data.ok();
+    absl::StatusOr<Buffer> data = co_await client_fetcher_(index, offset, length, alternative);
+    member.is_failing = !data.ok() && !IsSlowSourceError(data.status());
     co_return data;
   }
   CO_ASSIGN_OR_RETURN(const RateLimiter::Permit permit,
@@ -180,11 +197,19 @@ Task<absl::StatusOr<Buffer>> StripeReader::FetchMember(size_t index, uint64_t of
   RepairSources sources(server_, disk_, member.chunk.chunk_id(), member.sources, limiter_,
                         deadline_);
   sources.SetSilenceTimeout(silence_timeout_);
+  sources.SetAlternative(alternative);
   sources.RequireCommittedChecksums(member.chunk);
   absl::StatusOr<Buffer> data = co_await sources.ReadRange(offset, length);
-  member.is_failing = !data.ok();
+  member.is_failing = !data.ok() && !IsSlowSourceError(data.status());
   if (!data.ok()) co_return sources.ClassifyError(data.status());
   co_return data;
+}
+
+bool StripeReader::IsMemberSlow(size_t index) const {
+  return std::ranges::all_of(members_[index].sources, [this](const RemoteSource& source) {
+    return server_.source_monitor.IsSlow(source.location) ||
+           std::ranges::count(slow_disk_ids_, source.location.disk_id()) > 0;
+  });
 }
 
 }  // namespace rackfs

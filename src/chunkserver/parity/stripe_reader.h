@@ -25,8 +25,8 @@ absl::Status ValidateStripeLayout(const proto::StripeLayout& layout);
 class StripeReader {
  public:
   // Returns a whole range of the member at an index of the layout.
-  using MemberFetcher =
-      std::function<Task<absl::StatusOr<Buffer>>(size_t index, uint64_t offset, uint64_t length)>;
+  using MemberFetcher = std::function<Task<absl::StatusOr<Buffer>>(
+      size_t index, uint64_t offset, uint64_t length, Alternative alternative)>;
 
   struct Slice {
     // For each member, the part of the range that is within its length.
@@ -40,8 +40,14 @@ class StripeReader {
 
   // Makes DecodeRange() read one more member and compare it, so that each result is checked by
   // itself. `fetcher` then reads the members, outside the rate and the background caps, and the
-  // CRCs of the layout are not used.
-  void DecodeForClient(MemberFetcher fetcher) { client_fetcher_ = std::move(fetcher); }
+  // CRCs of the layout are not used. The client has found `slow_disk_ids` slow.
+  void DecodeForClient(MemberFetcher fetcher, std::vector<DiskId> slow_disk_ids) {
+    client_fetcher_ = std::move(fetcher);
+    slow_disk_ids_ = std::move(slow_disk_ids);
+  }
+
+  // True if the member at `index` has only slow sources.
+  bool IsMemberSlow(size_t index) const;
 
   // For a chunk that cannot be decoded as a whole, so that its CRC verifies nothing. DecodeRange()
   // then reads only replicas whose stored checksums agree with their committed CRC, and checks each
@@ -50,6 +56,9 @@ class StripeReader {
 
   // See RepairSources::SetSilenceTimeout().
   void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
+
+  // Applies to a slow member of DecodeRange() that no other can replace.
+  void SetAlternative(Alternative alternative) { alternative_ = alternative; }
 
   void SetRate(uint64_t bytes_per_second);
   // Returns the length of a range that keeps the pacing smooth.
@@ -79,10 +88,13 @@ class StripeReader {
 
   Task<absl::StatusOr<Semaphore::Permit>> AcquireBuffers(uint64_t byte_count);
   // Stores the members that can be read in `buffers`, which must outlive the call. Returns the
-  // error of another one, preferring a transient error.
+  // error of another one, preferring a transient error. Appends to `left_indexes` the members that
+  // were left for `alternative`.
   Task<absl::Status> FetchMembers(std::vector<size_t> indexes, uint64_t offset, uint64_t length,
-                                  MemberBuffers& buffers);
-  Task<absl::StatusOr<Buffer>> FetchMember(size_t index, uint64_t offset, uint64_t length);
+                                  MemberBuffers& buffers, Alternative alternative = {},
+                                  std::vector<size_t>* left_indexes = nullptr);
+  Task<absl::StatusOr<Buffer>> FetchMember(size_t index, uint64_t offset, uint64_t length,
+                                           Alternative alternative);
 
   ServerContext& server_;
   ServedDisk& disk_;
@@ -91,8 +103,10 @@ class StripeReader {
   RateLimiter limiter_;
   std::vector<Member> members_;
   MemberFetcher client_fetcher_;
+  std::vector<DiskId> slow_disk_ids_;
   bool checks_each_range_ = false;
   Duration silence_timeout_{};
+  Alternative alternative_;
 };
 
 }  // namespace rackfs

@@ -85,6 +85,8 @@ RepairJob::RepairJob(ServerContext& server, ServedDisk& disk, proto::RepairRepli
   }
   if (request_.has_stripe()) {
     stripe_reader_.emplace(server, disk, request_.stripe(), request_.bytes_per_second(), deadline);
+    if (request_.has_spare_sources())
+      stripe_reader_->SetAlternative({Alternative::Kind::kOtherTask});
   }
 }
 
@@ -110,6 +112,10 @@ Task<absl::Status> RepairJob::RepairChunk(proto::ChunkSummary committed) {
   if (stripe_reader_) {
     sources.SetDecoder(
         std::bind_front(&StripeReader::DecodeRange, &*stripe_reader_, name.chunk_id));
+  } else if (request_.has_spare_sources()) {
+    // A source reads padding at the rate, but does not send it.
+    sources.SetAlternative({Alternative::Kind::kOtherTask,
+                            request_.bytes_per_second() / EstimateFileBytes(name.chunk_id, 1)});
   }
   if (file_size_ratios_.contains(name.chunk_id)) {
     // The margin is for the record headers of an ordinary replica.

@@ -1,6 +1,7 @@
 #include "chunkserver/repair/repair_sources.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "chunkserver/replica/content_match.h"
@@ -83,12 +84,13 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRange(uint64_t offset, uint64_t 
     absl::StatusOr<Buffer> part =
         co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end,
                             /*retries_failing_sources=*/!decoder_);
-    if (absl::IsDataLoss(part.status()) && decoder_) {
+    const bool has_slow_source = IsSlowSourceError(part.status());
+    if ((absl::IsDataLoss(part.status()) || has_slow_source) && decoder_) {
       // The fetches of the decoder need ingress permits of their own.
       ingress_permit.reset();
       continuation_slot.reset();
       part = co_await DecodePrefix(offset, unreadable_end - offset);
-      if (!part.ok() && has_skipped_source_) {
+      if (!part.ok() && (has_skipped_source_ || has_slow_source)) {
         part = co_await ReadPrefix(offset, end - offset, ingress_permit, unreadable_end);
       }
     }
@@ -128,7 +130,8 @@ void RepairSources::RotateSources() {
 }
 
 absl::Status RepairSources::ClassifyError(const absl::Status& status) const {
-  return !status.ok() && has_skipped_source_ ? absl::UnavailableError(status.message()) : status;
+  if (status.ok() || !has_skipped_source_ || IsSlowSourceError(status)) return status;
+  return absl::UnavailableError(status.message());
 }
 
 Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t length,
@@ -139,18 +142,41 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadPrefix(uint64_t offset, uint64_t
   // A source that is failing, or fails now, is appended to this list for one late attempt.
   std::vector<Source*> attempts;
   attempts.reserve(2 * sources_.size());
-  for (Source& source : sources_) attempts.push_back(&source);
+  for (const bool is_slow : {false, true}) {
+    for (Source& source : sources_) {
+      if (IsSlow(source) == is_slow) attempts.push_back(&source);
+    }
+  }
+  const auto is_fast = [this](Source* source) {
+    return !source->is_absent && !IsSlow(*source) &&
+           (source->remote == nullptr || !source->remote->is_failing);
+  };
   for (size_t index = 0; index < attempts.size(); ++index) {
     Source& source = *attempts[index];
     const bool is_late_attempt = index >= sources_.size();
     if (source.is_absent) continue;
+    if (!retries_failing_sources && IsSlow(source)) {
+      co_return MakeSlowSourceError(FetchSource::FromReplica(source.remote->location));
+    }
     if (source.remote == nullptr || !source.remote->is_failing || is_late_attempt) {
+      const bool has_fast_source =
+          !is_late_attempt &&
+          std::ranges::any_of(std::span(attempts).first(sources_.size()).subspan(index + 1),
+                              is_fast);
+      const Alternative alternative = has_fast_source || !retries_failing_sources
+                                          ? Alternative::UseOtherSourceIf(rotation_count_ == 0)
+                                          : alternative_;
       Task<absl::StatusOr<Buffer>> read =
-          source.remote == nullptr
-              ? ReadLocal(source.local_file, offset, length, unreadable_end)
-              : ReadRemote(*source.remote, offset, length, ingress_permit, unreadable_end);
+          source.remote == nullptr ? ReadLocal(source.local_file, offset, length, unreadable_end)
+                                   : ReadRemote(*source.remote, offset, length, ingress_permit,
+                                                unreadable_end, alternative);
       absl::StatusOr<Buffer> data = co_await read;
       if (data.ok() || exceeding_file_bytes_ > 0) co_return data;
+      if (IsSlowSourceError(data.status())) {
+        if (!has_fast_source) co_return data;
+        attempts.push_back(&source);
+        continue;
+      }
       last_error = data.status();
       source.is_absent = absl::IsNotFound(last_error);
       if (!IsTransient(last_error)) continue;
@@ -186,7 +212,8 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadLocal(std::shared_ptr<ReplicaFil
 Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uint64_t offset,
                                                        uint64_t length,
                                                        RateLimiter::Permit& ingress_permit,
-                                                       uint64_t& unreadable_end) {
+                                                       uint64_t& unreadable_end,
+                                                       Alternative alternative) {
   if (!ingress_permit) {
     CO_ASSIGN_OR_RETURN(ingress_permit,
                         co_await server_.ingress_cap.Acquire(EstimateWireBytes(length), deadline_));
@@ -209,13 +236,21 @@ Task<absl::StatusOr<Buffer>> RepairSources::ReadRemote(RemoteSource& source, uin
   for (bool is_queued = true; is_queued;) {
     const uint64_t initial_reply_count = source.reply_count;
     const TimePoint deadline = server_.runtime.GetTime() + server_.options.settings.stall_timeout;
-    reply = co_await server_.rpc_client.Call(
+    auto call = server_.rpc_client.Call(
         kFetchReplicaMethod, source.location.address(), request,
         {.deadline = std::min(deadline, deadline_),
          .lane = silence_timeout_ > 0s ? kProbedFetchLane : ChooseFetchLane(server_, disk_),
          .silence_timeout = silence_timeout_});
+    reply = co_await server_.source_monitor.FetchUnlessSlow(
+        FetchSource::FromReplica(source.location), length, std::move(call), alternative);
     is_queued = absl::IsDeadlineExceeded(reply.status()) &&
                 source.reply_count > initial_reply_count && deadline < deadline_;
+  }
+  if (IsSlowSourceError(reply.status())) {
+    // The reply can still arrive, in addition to that of the next source.
+    request_limiter_.ChargeBytes(EstimateWireBytes(length));
+    server_.ingress_cap.ChargeBytes(EstimateWireBytes(length));
+    co_return reply.status();
   }
   if (reply.ok()) ++source.reply_count;
   source.is_failing = IsTransient(reply.status());
@@ -244,6 +279,12 @@ Task<absl::StatusOr<Buffer>> RepairSources::DecodePrefix(uint64_t offset, uint64
   absl::StatusOr<Buffer> data = co_await decoder_(offset, GetBlockLength(offset, length));
   has_skipped_source_ |= IsTransient(data.status());
   co_return data;
+}
+
+bool RepairSources::IsSlow(const Source& source) const {
+  // After a rotation, the order serves to find the source with the right content.
+  return rotation_count_ == 0 && source.remote != nullptr &&
+         server_.source_monitor.IsSlow(source.remote->location);
 }
 
 absl::Status RepairSources::RefuseFile(uint64_t file_bytes) {

@@ -50,7 +50,10 @@ class RepairSources {
   // A fetch then fails once its source has been silent for `timeout`; see CallOptions.
   void SetSilenceTimeout(Duration timeout) { silence_timeout_ = timeout; }
 
-  // Makes `decoder` the last source. ReadRange() tries the failing sources only after it.
+  // If no fast source remains, a read uses `alternative` by failing with MakeSlowSourceError().
+  void SetAlternative(Alternative alternative) { alternative_ = alternative; }
+
+  // Makes `decoder` the last source. ReadRange() tries failing and slow sources only after it.
   void SetDecoder(Decoder decoder) { decoder_ = std::move(decoder); }
 
   // A read that needs a file whose records occupy more than `max_file_bytes` fails as transient.
@@ -119,8 +122,9 @@ class RepairSources {
                                          uint64_t length, uint64_t& unreadable_end);
   Task<absl::StatusOr<Buffer>> ReadRemote(RemoteSource& source, uint64_t offset, uint64_t length,
                                           RateLimiter::Permit& ingress_permit,
-                                          uint64_t& unreadable_end);
+                                          uint64_t& unreadable_end, Alternative alternative);
   Task<absl::StatusOr<Buffer>> DecodePrefix(uint64_t offset, uint64_t length);
+  bool IsSlow(const Source& source) const;
   absl::Status RefuseFile(uint64_t file_bytes);
 
   ServerContext& server_;
@@ -133,6 +137,7 @@ class RepairSources {
   std::vector<Source> sources_;
   Decoder decoder_;
   Duration silence_timeout_{};
+  Alternative alternative_;
   size_t rotation_count_ = 0;
   // Empty if it is not known.
   proto::ChunkSummary committed_;

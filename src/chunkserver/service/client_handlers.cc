@@ -10,6 +10,7 @@
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/service/admission_service.h"
 #include "chunkserver/service/chunk_token.h"
+#include "chunkserver/service/source_load.h"
 #include "common/chunk_generation.h"
 #include "protocol/chunkserver_methods.h"
 
@@ -92,16 +93,11 @@ uint64_t EstimateCheckBytes(const proto::CheckRangeRequest& request) {
 }
 
 // The arguments must outlive the task.
-Task<absl::StatusOr<BlockRange>> ReadGrantedRange(ServerContext& server,
-                                                  CacheService& cache_service,
+Task<absl::StatusOr<BlockRange>> ReadGrantedRange(CacheService& cache_service,
                                                   const RequestContext& context,
                                                   const AdmittedRead& read,
                                                   const proto::ReadChunkRequest& request) {
   const ChunkId chunk_id = read.grant.chunk_id();
-  if (auto stripe = FindStripeToDecode(read.grant, read.disk->id)) {
-    co_return co_await ReadDegradedRange(server, *read.disk, context, read.grant,
-                                         *std::move(stripe), request.offset(), request.length());
-  }
   CO_ASSIGN_OR_RETURN(const auto replica, co_await OpenGrantedReplica(*read.disk, read.grant));
   const auto load_range = [&](uint64_t offset, uint64_t length) {
     return read.disk->store.ReadRange(replica, offset, length,
@@ -119,8 +115,13 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
   CO_ASSIGN_OR_RETURN(const AdmittedRead read,
                       co_await AdmitRead(server, context, header, kMaxFrameBytes,
                                          context.has_own_pool ? 0 : EstimateReadBytes(header)));
-  CO_ASSIGN_OR_RETURN(BlockRange range,
-                      co_await ReadGrantedRange(server, cache_service, context, read, header));
+  const std::optional<proto::StripeLayout> stripe = FindStripeToDecode(read.grant, read.disk->id);
+  Task<absl::StatusOr<BlockRange>> range_read =
+      stripe ? ReadDegradedRange(server, *read.disk, context, read.grant, *stripe, header.offset(),
+                                 header.length(),
+                                 {header.slow_disk_ids().begin(), header.slow_disk_ids().end()})
+             : ReadGrantedRange(cache_service, context, read, header);
+  CO_ASSIGN_OR_RETURN(BlockRange range, co_await range_read);
   server.client_reads.AddBytes(range.data.size());
   admission_service.RecordTransfer(*read.disk, context.team_id, /*is_write=*/false,
                                    range.data.size(),
@@ -129,6 +130,7 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> ReadChunk(
   const BandwidthSettings& bandwidth = server.options.bandwidth;
   reply.header.set_bandwidth(std::min(bandwidth.host_bandwidth, bandwidth.disk_bandwidth));
   reply.header.set_has_seeks(read.disk->device.GetQueue().GetScheduler().IsSpinning());
+  if (stripe) AddSlowSources(server, *stripe, reply.header);
   co_return reply;
 }
 
@@ -174,8 +176,12 @@ Task<absl::StatusOr<Message<proto::CheckRangeResponse>>> CheckRange(
 Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
     ServerContext& server, RpcServer& rpc_server, RequestContext context,
     Message<proto::ProbeLinkRequest> request) {
-  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices(context.team_id));
   Message<proto::ProbeLinkResponse> reply;
+  if (request.header.reports_load()) {
+    reply.header.set_is_busy(IsSourceBusy(server, request.header.disk_id()));
+    co_return reply;
+  }
+  CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices(context.team_id));
   reply.header.set_uplink_cost_us(server.uplink_cost / 1us);
   if (const auto disk = server.FindDisk(request.header.disk_id()); disk.ok()) {
     const Device& device = (*disk)->device;

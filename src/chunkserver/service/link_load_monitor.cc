@@ -29,8 +29,10 @@ void LinkLoadMonitor::SampleTraffic(TimePoint now, uint64_t payload_bytes, uint6
     sent_bytes += TakeIncrease(entry.acknowledged_bytes, state.acknowledged_bytes);
     received_bytes += TakeIncrease(entry.received_bytes, state.received_bytes);
   }
-  const uint64_t byte_count =
-      std::max({sent_bytes, received_bytes, TakeIncrease(payload_bytes_, payload_bytes)});
+  // A reply counts as completed before it is sent, even if the link is slow.
+  const uint64_t completed_bytes = TakeIncrease(payload_bytes_, payload_bytes);
+  const uint64_t byte_count = std::max(
+      {sent_bytes, received_bytes, streams_.size() > kMaxSampledStreamCount ? completed_bytes : 0});
   const double seconds = ToSeconds(now - std::exchange(sample_time_, now));
   if (static_cast<double>(byte_count) > seconds * static_cast<double>(GetMinLinkRate(bandwidth)))
     busy_until_ = now + kBusyDuration;

@@ -29,7 +29,7 @@ constexpr uint64_t kCopyStride = 67;
 
 // Other errors concern the token or the replicas.
 bool IsServerFailure(const absl::Status& status) {
-  return (absl::IsUnavailable(status) && !IsOverloaded(status)) ||
+  return (absl::IsUnavailable(status) && !IsOverloaded(status) && !IsSlowSourceError(status)) ||
          absl::IsDeadlineExceeded(status) || absl::IsUnimplemented(status);
 }
 
@@ -71,6 +71,7 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
 
   const TimePoint start_time = runtime_.GetTime();
   absl::StatusOr<VerifiedRange> range = absl::UnavailableError("no cache server is available");
+  bool has_left_server = false;
   for (int attempt = 0; attempt < kMaxAttemptCount && !response->addresses().empty(); ++attempt) {
     const uint64_t copy_count = uint64_t{1} << attempt;
     const uint64_t copy_index = copy_count - 1 + runtime_.GetRandomBelow(copy_count);
@@ -78,9 +79,12 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
         static_cast<int>((segment_index + copy_index * kCopyStride) % response->addresses_size()));
     const auto avoidance = avoided_servers_.find(address);
     if (avoidance != avoided_servers_.end() && runtime_.GetTime() < avoidance->second) continue;
+    if (source_monitor_.IsSlow(FetchSource::FromRelay(address))) continue;
     request.set_accepts_redirect(attempt + 1 < kMaxAttemptCount);
     request.set_is_first_copy(attempt == 0);
     range = co_await ReadFromServer(read, address, request);
+    // If two cache servers are slow, the cause is probably a replica, which the caller can leave.
+    if (IsSlowSourceError(range.status()) && !std::exchange(has_left_server, true)) continue;
     // The replicas could not take the share of a failed cache server, so the next copy does.
     const bool tries_next_copy = IsRedirect(range.status()) || IsServerFailure(range.status());
     if (!tries_next_copy || runtime_.GetTime() - start_time >= kCallTimeout) break;
@@ -118,11 +122,13 @@ Task<std::shared_ptr<const CacheReader::Route>> CacheReader::ResolveRoute(const 
 Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadFromServer(const Read& read, Address address,
                                                                 proto::ReadCacheRequest request) {
   const ChunkId chunk_id = read.extent->extent().chunk_id();
+  auto call = rpc_.Call(kReadCacheMethod, address, request,
+                        {.deadline = std::min(read.deadline, runtime_.GetTime() + kCallTimeout),
+                         .lane = request.length() <= kBlockBytes ? kSmallReadLane : kLargeReadLane,
+                         .silence_timeout = kDefaultSilenceTimeout});
   const auto reply =
-      co_await rpc_.Call(kReadCacheMethod, address, request,
-                         {.deadline = std::min(read.deadline, runtime_.GetTime() + kCallTimeout),
-                          .lane = request.length() <= kBlockBytes ? kSmallReadLane : kLargeReadLane,
-                          .silence_timeout = kDefaultSilenceTimeout});
+      co_await source_monitor_.FetchUnlessSlow(FetchSource::FromRelay(address), request.length(),
+                                               std::move(call), {Alternative::Kind::kOtherSource});
   absl::Status error = reply.status();
   if (reply.ok()) {
     VerifiedRange range = VerifyReadReply(reply->header, reply->payload, chunk_id, request.offset(),

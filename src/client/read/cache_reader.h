@@ -9,6 +9,7 @@
 #include "client/masters/master_client.h"
 #include "protocol/block_checksums.h"
 #include "protocol/cache_methods.h"
+#include "protocol/source_monitor.h"
 #include "rackfs/types.h"
 
 namespace rackfs {
@@ -28,8 +29,9 @@ class CacheReader {
     TimePoint deadline;
   };
 
-  CacheReader(Runtime& runtime, RpcClient& rpc, MasterClient& masters)
-      : runtime_(runtime), rpc_(rpc), masters_(masters) {}
+  CacheReader(Runtime& runtime, RpcClient& rpc, MasterClient& masters,
+              SourceMonitor& source_monitor)
+      : runtime_(runtime), rpc_(rpc), masters_(masters), source_monitor_(source_monitor) {}
 
   // False for a while after the masters have named no cache servers, or those have all failed.
   bool AcceptsRedirects() const { return runtime_.GetTime() >= disabled_until_; }
@@ -68,6 +70,7 @@ class CacheReader {
   Runtime& runtime_;
   RpcClient& rpc_;
   MasterClient& masters_;
+  SourceMonitor& source_monitor_;
   TimePoint disabled_until_ = TimePoint::min();
   TimePoint next_expiry_check_time_ = TimePoint::min();
   std::map<FileId, Popularity> popular_files_;

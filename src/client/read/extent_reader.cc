@@ -40,6 +40,14 @@ bool HaveSameReplicas(const proto::LocatedExtent& first, const proto::LocatedExt
          GetSortedDiskIds(first) == GetSortedDiskIds(second);
 }
 
+// Returns null unless the masters know exactly one good replica.
+const proto::ReplicaLocation* FindSoleGoodReplica(const proto::LocatedExtent& extent) {
+  const auto& replicas = extent.replicas();
+  const auto get_is_suspect = &proto::ReplicaLocation::is_suspect;
+  if (std::ranges::count(replicas, false, get_is_suspect) != 1) return nullptr;
+  return &*std::ranges::find(replicas, false, get_is_suspect);
+}
+
 void RecordPath(ClientContext& context, const proto::ReplicaLocation& replica,
                 const VerifiedRange& range, Duration latency) {
   // The reply of a cache, or of an older server, describes no disk.
@@ -110,6 +118,14 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::FetchPartWithRetries(Part
     if (absl::IsDeadlineExceeded(error)) {
       timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
     }
+    route.avoids_replicas = IsSlowSourceError(error);
+    if (route.avoids_replicas && context_.runtime.GetTime() < deadline) {
+      if (extent->omits_decoders()) {
+        extents_->RequestDecoders(extent->extent().chunk_id());
+        extents_->InvalidateExtent(extent);
+      }
+      continue;
+    }
     bool is_damaged = IsReplicaDamage(error) || absl::IsAborted(error);
     // A first transient failure is usually that of stale locations, and overload must add no work.
     if (extent->omits_decoders() && (is_damaged || (failure_count > 0 && !IsOverloaded(error)))) {
@@ -160,6 +176,12 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
       chunk_offset >= preference->run_start + kMinRunBytes) {
     preferences_.erase(preference);
   }
+  const proto::ReplicaLocation* const sole_replica = FindSoleGoodReplica(*extent);
+  const bool avoids_replicas =
+      sole_replica != nullptr &&
+      (route.avoids_replicas || context_.source_monitor.IsSlow(*sole_replica));
+  if (avoids_replicas && extent->omits_decoders())
+    co_return MakeSlowSourceError(FetchSource::FromReplica(*sole_replica));
   if (FindPreference(chunk_id) == preferences_.end() && route.disk_id == 0) {
     std::vector<size_t> indexes =
         context_.read_health.ListProbeCandidates(extent->replicas(), length);
@@ -175,8 +197,13 @@ Task<absl::StatusOr<ExtentReader::Part>> ExtentReader::ReadPart(ExtentPointer ex
                          .uses_fetch_workers = route.uses_fetch_workers,
                          .is_continuation = has_made_progress_ || is_starved_,
                          .timeout_factor = timeout_factor_,
-                         .file_id = extents_->GetFileInfo().file_id};
-  if (NeedsDecoding(*extent)) {
+                         .file_id = extents_->GetFileInfo().file_id,
+                         .avoids_replicas = avoids_replicas,
+                         .can_decode = sole_replica != nullptr && !avoids_replicas &&
+                                       (extent->omits_decoders() || HasDecoders(*extent))};
+  if (HasDecoders(*extent) &&
+      (avoids_replicas ||
+       std::ranges::all_of(extent->replicas(), &proto::ReplicaLocation::is_suspect))) {
     const absl::StatusOr<VerifiedRange> range = co_await ReadFromDecoders(context_, read);
     if (range.ok()) co_return Part{range->data, range->data.size(), range->crc32c};
     // After another error, a suspect replica or another decoder may still succeed.

@@ -29,6 +29,8 @@ class ExtentReader {
     // for each long run if that disk cannot keep up.
     DiskId disk_id;
     bool uses_fetch_workers;
+    // The previous attempt has left the only good replica.
+    bool avoids_replicas;
   };
 
   // Reads stay below `end_offset`, which is within the file.

@@ -15,25 +15,10 @@ namespace {
 // Without a hedge token, or for a third attempt, a read waits at least this long.
 constexpr Duration kMinFailoverDelay = 500ms;
 constexpr int kFailoverDelayFactor = 4;
-// Link hedges can start sooner, because ReadHealth limits their number.
-constexpr int kLinkHedgeDelayFactor = 2;
 // However slow reads are, the next replica is tried within this fraction of the client's timeout.
 constexpr int kFailoverTimeoutDivisor = 4;
-// A hedge has found a faster path if it needs this fraction of the time that its read had waited.
-constexpr int kUsefulHedgeDivisor = 4;
-constexpr Duration kLinkHedgeRetryDelay = 50ms;
 
 using AttemptResult = absl::StatusOr<VerifiedRange>;
-
-// Follows ReadHealth::TryStartLinkHedge().
-Task<AttemptResult> RunLinkHedge(ClientContext& context, Task<AttemptResult> attempt,
-                                 Duration expected_latency) {
-  const TimePoint start_time = context.runtime.GetTime();
-  AttemptResult result = co_await attempt;
-  context.read_health.FinishLinkHedge(result.ok() ? context.runtime.GetTime() - start_time : 0s,
-                                      expected_latency);
-  co_return result;
-}
 
 class HedgedRead {
  public:
@@ -41,8 +26,7 @@ class HedgedRead {
       : context_(context),
         read_(std::move(read)),
         order_(std::move(order)),
-        attempts_(context.runtime),
-        start_time_(context.runtime.GetTime()) {}
+        attempts_(context.runtime) {}
 
   Task<absl::StatusOr<HedgedReadResult>> RunAttempts(const bool& is_cancelled) {
     ReplicaErrors errors;
@@ -50,11 +34,18 @@ class HedgedRead {
     read_.is_answered = is_answered;
     if (!order_.empty()) StartNextAttempt();
     while (attempts_.GetPendingCount() > 0) {
-      auto completion = co_await attempts_.WaitForCompletion(GetHedgeTime());
+      const TimePoint now = context_.runtime.GetTime();
+      const TimePoint check_time = std::max(delay_start_time_ + SourceMonitor::kLateLatency,
+                                            now + SourceMonitor::kCheckInterval);
+      const TimePoint hedge_time = GetHedgeTime();
+      auto completion = co_await attempts_.WaitForCompletion(
+          hedge_time > now ? std::min(hedge_time, check_time) : check_time);
       if (!completion) {
         if (is_cancelled) co_return absl::CancelledError("the read was cancelled");
-        // The estimate can have grown during the wait.
-        if (context_.runtime.GetTime() >= GetHedgeTime()) TryStartHedge();
+        const bool leaves_source = ShouldLeaveSource();
+        if (leaves_source && read_.can_decode)
+          co_return MakeSlowSourceError(GetFetchSource(*read_.extent, order_.front()));
+        if (leaves_source || TryAcquireHedge()) StartHedge();
         continue;
       }
       auto& [index, result] = *completion;
@@ -77,8 +68,7 @@ class HedgedRead {
     }
     Duration delay = context_.read_health.GetHedgeDelay(read_.chunk_range.length);
     if (!is_first_delay_) {
-      delay = std::max(kMinFailoverDelay,
-                       (IsWaitingForLink() ? kLinkHedgeDelayFactor : kFailoverDelayFactor) * delay);
+      delay = std::max(kMinFailoverDelay, kFailoverDelayFactor * delay);
     }
     return delay_start_time_ + std::min(delay, context_.config.timeout / kFailoverTimeoutDivisor);
   }
@@ -91,21 +81,37 @@ class HedgedRead {
     });
   }
 
-  void TryStartHedge() {
+  bool ShouldLeaveSource() {
+    const size_t index = order_[started_count_ - 1];
+    SourceMonitor& monitor = context_.source_monitor;
+    const bool has_other_source =
+        read_.can_decode || !unreachable_indexes_.empty() ||
+        std::ranges::any_of(std::span(order_).subspan(started_count_), [&](size_t other_index) {
+          return !monitor.IsSlow(GetFetchSource(*read_.extent, other_index));
+        });
+    return has_other_source && attempts_.IsPending(index) &&
+           context_.runtime.GetTime() < read_.deadline &&
+           context_.runtime.GetTime() >= delay_start_time_ + SourceMonitor::kLateLatency &&
+           monitor.ShouldLeave(GetFetchSource(*read_.extent, index),
+                               {Alternative::Kind::kOtherSource});
+  }
+
+  // A read whose connection is busy receiving may be limited by the link of this client, where a
+  // hedge only adds load. It is left to the SourceMonitor.
+  bool TryAcquireHedge() {
+    if (context_.runtime.GetTime() < GetHedgeTime()) return false;
     const bool needs_token = std::exchange(is_first_delay_, false);
-    const bool is_link_hedge = IsWaitingForLink();
-    if (needs_token && (is_link_hedge || !context_.hedge_budget.TryConsumeToken())) return;
-    if (is_link_hedge && !context_.read_health.TryStartLinkHedge()) {
-      delay_start_time_ += context_.runtime.AddJitter(kLinkHedgeRetryDelay);
-      return;
-    }
+    return !IsWaitingForLink() && (!needs_token || context_.hedge_budget.TryConsumeToken());
+  }
+
+  void StartHedge() {
     if (started_count_ == order_.size()) {
       std::ranges::copy(std::exchange(unreachable_indexes_, {}), std::back_inserter(order_));
     }
-    StartNextAttempt(is_link_hedge);
+    StartNextAttempt();
   }
 
-  void StartNextAttempt(bool is_link_hedge = false) {
+  void StartNextAttempt() {
     ReadHealth& health = context_.read_health;
     const bool is_retry = started_count_ > 0;
     // The reads that leave a replica together would otherwise all choose the same one.
@@ -122,11 +128,7 @@ class HedgedRead {
     read_.bypasses_queue = is_retry && health.GetPendingCount(disk_id) > 0;
     lanes_[index] = read_.GetLane();
     health.RecordStart(disk_id);
-    Task<AttemptResult> attempt = ReadReplica(context_, read_, index);
-    attempts_.StartAttempt(
-        index, is_link_hedge ? RunLinkHedge(context_, std::move(attempt),
-                                            (delay_start_time_ - start_time_) / kUsefulHedgeDivisor)
-                             : std::move(attempt));
+    attempts_.StartAttempt(index, ReadReplica(context_, read_, index));
   }
 
   ClientContext& context_;
@@ -138,7 +140,6 @@ class HedgedRead {
   // These are tried again if another attempt stays pending.
   std::vector<size_t> unreachable_indexes_;
   AttemptSet<AttemptResult> attempts_;
-  const TimePoint start_time_;
   TimePoint delay_start_time_;
   // An early hedge of a stream would only lengthen the queues of busy disks.
   bool is_first_delay_ = !read_.is_continuation || !context_.read_health.PrefersLargeReads();

@@ -18,8 +18,6 @@ constexpr double kRemoteRackCostFactor = 2;
 constexpr Duration kMinProbedReadLatency = 20ms;
 constexpr double kMaxProbedRelativeLatency = 3;
 constexpr double kSuspectCost = 1e12;
-// Useless hedges run for about this fraction of the time.
-constexpr int kLinkHedgeTimeDivisor = 20;
 
 }  // namespace
 
@@ -58,7 +56,8 @@ std::vector<size_t> ReadHealth::ListUsableReplicas(const ReplicaLocations& repli
 }
 
 bool ReadHealth::IsSuspect(const proto::ReplicaLocation& replica) {
-  return replica.is_suspect() || disks_[replica.disk_id()].avoided_until > runtime_.GetTime();
+  return replica.is_suspect() || disks_[replica.disk_id()].avoided_until > runtime_.GetTime() ||
+         source_monitor_.IsSlow(replica);
 }
 
 double ReadHealth::EstimateRelativeLatency(const Disk& disk) const {
@@ -120,16 +119,6 @@ void ReadHealth::RecordFailure(DiskId disk_id, const absl::Status& error) {
 Duration ReadHealth::GetHedgeDelay(uint64_t length) {
   const LatencyEstimator& estimator = GetEstimator(length);
   return std::max({kMinHedgeDelay, estimator.GetUpperBound(), 2 * estimator.GetMean()});
-}
-
-bool ReadHealth::TryStartLinkHedge() {
-  if (runtime_.GetTime() < next_link_hedge_time_) return false;
-  next_link_hedge_time_ = kNoDeadline;
-  return true;
-}
-
-void ReadHealth::FinishLinkHedge(Duration latency, Duration expected_latency) {
-  next_link_hedge_time_ = runtime_.GetTime() + kLinkHedgeTimeDivisor * (latency - expected_latency);
 }
 
 LatencyEstimator& ReadHealth::GetEstimator(uint64_t length) {

@@ -10,6 +10,7 @@
 #include "client/transfer_width.h"
 #include "common/identifiers.h"
 #include "proto/common.pb.h"
+#include "protocol/source_monitor.h"
 #include "runtime/runtime.h"
 
 namespace rackfs {
@@ -21,9 +22,9 @@ using ReplicaLocations = google::protobuf::RepeatedPtrField<proto::ReplicaLocati
 // Thread ownership: belongs to `runtime`.
 class ReadHealth {
  public:
-  // `local_rack` may be empty.
-  ReadHealth(Runtime& runtime, std::string local_rack)
-      : runtime_(runtime), local_rack_(std::move(local_rack)) {}
+  // `local_rack` may be empty. `source_monitor` must outlive this object.
+  ReadHealth(Runtime& runtime, const SourceMonitor& source_monitor, std::string local_rack)
+      : runtime_(runtime), source_monitor_(source_monitor), local_rack_(std::move(local_rack)) {}
 
   // Returns the indexes of `replicas`, the nearest and least loaded first. `preferred_disk_id`
   // comes first unless it is suspect or has failed.
@@ -57,12 +58,6 @@ class ReadHealth {
   // The time after which a read of `length` bytes is unusually slow.
   Duration GetHedgeDelay(uint64_t length);
 
-  // A read whose connection is busy receiving may be limited by the link of this client, where a
-  // hedge only adds load. Such hedges therefore run one at a time, and one that takes longer than
-  // `expected_latency` suspends them for a multiple of the excess.
-  bool TryStartLinkHedge();
-  void FinishLinkHedge(Duration latency, Duration expected_latency);
-
  private:
   struct Disk {
     uint32_t pending_count = 0;
@@ -82,12 +77,12 @@ class ReadHealth {
   LatencyEstimator& GetEstimator(uint64_t length);
 
   Runtime& runtime_;
+  const SourceMonitor& source_monitor_;
   std::string local_rack_;
   PathEstimator path_;
   absl::btree_map<DiskId, Disk> disks_;
   LatencyEstimator small_read_latency_{100ms};
   LatencyEstimator large_read_latency_{200ms};
-  TimePoint next_link_hedge_time_ = TimePoint::min();
   bool prefers_large_reads_ = false;
   bool has_seeks_ = false;
 };

@@ -24,6 +24,13 @@ Task<> ReportDamage(ClientContext& context, [[maybe_unused]] Semaphore::Permit p
 
 }  // namespace
 
+FetchSource GetFetchSource(const proto::LocatedExtent& extent, size_t replica_index) {
+  const proto::ReplicaLocation& replica = extent.replicas(static_cast<int>(replica_index));
+  return std::cmp_less(replica_index + extent.decoder_count(), extent.replicas_size())
+             ? FetchSource::FromReplica(replica)
+             : FetchSource::FromRelay(replica.address());
+}
+
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,
                                                 size_t replica_index) {
   const ExtentPointer& extent = read.extent;
@@ -38,6 +45,14 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   request.set_accepts_redirect(read.accepts_redirect);
   request.set_is_continuation(read.is_continuation && read.GetLane() != kSmallReadLane);
   ReadHealth& health = context.read_health;
+  const FetchSource source = GetFetchSource(*extent, replica_index);
+  if (source.IsRelay()) {
+    for (const DiskId disk_id : context.source_monitor.ListSlowDisks())
+      request.add_slow_disk_ids(disk_id);
+    const int replica_count = extent->replicas_size() - static_cast<int>(extent->decoder_count());
+    for (int index = 0; read.avoids_replicas && index < replica_count; ++index)
+      request.add_slow_disk_ids(extent->replicas(index).disk_id());
+  }
   const TimePoint start_time = context.runtime.GetTime();
   const Duration hedge_delay = health.GetHedgeDelay(length);
   const Duration timeout = read.timeout_factor * std::max(kMinCallTimeout, 32 * hedge_delay);
@@ -51,13 +66,16 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   auto call = read.uses_fetch_workers && context.fetch_workers != nullptr
                   ? context.fetch_workers->FetchRange(std::move(fetch))
                   : FetchChunkRange(context.rpc, std::move(fetch));
-  const absl::StatusOr<VerifiedRange> reply = co_await call;
+  const absl::StatusOr<VerifiedRange> reply =
+      co_await context.source_monitor.MeasureFetch(source, length, std::move(call));
   if (!reply.ok()) {
     health.RecordFailure(replica.disk_id(), reply.status());
     co_return reply.status();
   }
   health.RecordSuccess(replica, length, context.runtime.GetTime() - start_time, hedge_delay,
                        read.is_answered && *read.is_answered);
+  for (const proto::ReplicaLocation& slow_source : reply->slow_sources)
+    context.source_monitor.AdoptVerdict(slow_source);
   health.SetPrefersLargeReads(reply->prefers_large_reads);
   context.retry_budget.RecordSuccess();
   context.hedge_budget.RecordSuccess();

@@ -27,7 +27,14 @@ struct ReplicaRead {
   // Selects the cache servers of a popular range.
   FileId file_id = 0;
   bool accepts_redirect = false;
+  // A decoder is to read the replicas only if it cannot decode.
+  bool avoids_replicas = false;
+  // If its replica is slow, the read fails with MakeSlowSourceError(), so that it can be decoded.
+  bool can_decode = false;
 };
+
+// Returns the replica or the decoder at `replica_index`.
+FetchSource GetFetchSource(const proto::LocatedExtent& extent, size_t replica_index);
 
 // Returns a nonempty verified prefix of the range. Follows ReadHealth::RecordStart().
 Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaRead read,

@@ -188,10 +188,10 @@ class Assessor {
         .kept_disks = std::move(kept_disks),
         .avoided_destination = history_.failed_destination,
         .failure_count = history_.failed_destination ? history_.failure_count : 0};
+    request.failed_source = history_.failed_source;
     if (request.sources.empty() || history_.has_unreadable_block || history_.failure_count >= 2) {
       // Includes replicas marked missing: a transient fault may have hidden them.
       request.needs_all_sources = true;
-      request.failed_source = history_.failed_source;
       request.sources = SelectDisks(
           [](ReplicaState /*state*/, const DiskView& view) { return view.IsReadable(); });
       std::ranges::copy_if(

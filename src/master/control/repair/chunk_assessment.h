@@ -36,7 +36,7 @@ struct RepairRequest {
   bool allows_partial_copy = false;
   // The same, but only for a destination that has a damaged replica, which may lack more blocks.
   bool allows_partial_update = false;
-  // If all sources are read, the one after this disk is tried first.
+  // This disk is read only if no other can be. If all are read, the one after it is tried first.
   std::optional<DiskIndex> failed_source;
   // As in RepairReplicasRequest.
   bool expects_slow_sources = false;

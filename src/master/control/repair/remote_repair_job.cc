@@ -106,6 +106,10 @@ void RemoteRepairJob::AddChunksAndSources(proto::RepairReplicasRequest& request)
   }));
   if (task_.stripe != nullptr) *request.mutable_stripe() = *task_.stripe;
   request.set_expects_slow_sources(task_.request.expects_slow_sources);
+  // The first attempt of a rebuild lists only the members that it needs.
+  request.set_has_spare_sources(task_.stripe != nullptr
+                                    ? task_.request.expiry_count == 0
+                                    : task_.sources.size() < task_.request.sources.size());
   request.set_may_use_reserve(context_.GetCatalog().GetDisk(*task_.destination).is_full);
   // An update keeps the old file, so it would take the reserve for as long as the chunk is lost.
   const bool allows_update = task_.request.allows_partial_update &&

@@ -44,7 +44,8 @@ void EraseUnlessAll(DiskList& disks, Predicate predicate) {
 // A copy from a slow disk would run until its timeout, so that is the last resort.
 bool IsUsableSource(const DiskCatalog& catalog, const RepairRequest& request, DiskIndex source) {
   const auto is_fast = [&](DiskIndex disk) {
-    return catalog.GetDisk(disk).IsReadable() && !catalog.GetDisk(disk).is_slow;
+    return catalog.GetDisk(disk).IsReadable() && !catalog.GetDisk(disk).is_slow &&
+           disk != request.failed_source;
   };
   return is_fast(source) ||
          (catalog.GetDisk(source).IsReadable() && std::ranges::none_of(request.sources, is_fast));

@@ -1,0 +1,185 @@
+// Every path that fetches data, beside one chunkserver with each SlowServerFault.
+#include "common/metrics.h"
+#include "simulation/harness/reader_crowd.h"
+#include "simulation/harness/slow_server_faults.h"
+#include "simulation/repair/cold_fixture.h"
+
+namespace rackfs {
+namespace {
+
+class SlowSourceFixture : public ColdTest {
+ protected:
+  static constexpr uint64_t kChunkMib = 16;
+
+  SlowSourceFixture() {
+    seed_ += ::testing::GTEST_FLAG(random_seed);
+    options_.rack_count = 6;
+    options_.use_encryption = false;
+    options_.bandwidth.host_bandwidth = 125'000'000;
+    options_.master.enable_parity = false;
+    options_.master.chunk_bytes = kChunkMib * kMiB;
+    options_.master.control.scrub_period = 1000h;
+    options_.master.control.mass_silence_fraction = 0.5;
+  }
+
+  void StartColdCluster() {
+    constexpr uint64_t kFileMib = 6 * kChunkMib;
+    StartCluster(kFileMib);
+    ASSERT_OK(SetRule("/data"));
+    ASSERT_TRUE(WaitForColdStatus(
+        [&](const proto::ColdStatus& cold) { return cold.cold_bytes() == kFileMib * kMiB; }));
+    GetWorld().RunFor(30s);
+  }
+
+  Duration MeasureRead(size_t reader_count) {
+    const TimePoint start_time = GetWorld().GetTime();
+    const ReaderCrowd::Outcome outcome =
+        ReaderCrowd(*cluster_, reader_count, "/data/file", content_).WaitForReaders();
+    EXPECT_OK(outcome.status);
+    return outcome.end_time - start_time;
+  }
+
+  static double GetDecodedBytes() {
+    return GetCounter("rackfs_chunkserver_decoded_read_bytes_total", "").Value();
+  }
+};
+
+class SlowSourceTest : public SlowSourceFixture,
+                       public ::testing::WithParamInterface<SlowServerFault> {
+ protected:
+  void ExpectBoundedDelay(Duration duration, Duration normal_duration) {
+    RecordProperty("delay_seconds", absl::StrCat(ToSeconds(duration - normal_duration)));
+    EXPECT_LE(ToSeconds(duration), ToSeconds(normal_duration + kMaxSlowServerDelay));
+  }
+
+  void ExpectReadLeaves(ServerNode& node, size_t reader_count = 1) {
+    const Duration normal_duration = MeasureRead(reader_count);
+    // Empties the caches.
+    GetWorld().RunFor(1min);
+    InjectFault(node, GetParam());
+    ExpectBoundedDelay(MeasureRead(reader_count), normal_duration);
+  }
+
+  // Returns the first chunkserver that sends a block.
+  ServerNode& WaitForSender() {
+    const Nodes nodes = SelectNodes();
+    auto sender = nodes.end();
+    const auto get_sent_bytes = [](ServerNode* node) -> uint64_t& {
+      return node->host->GetInterface().egress.transferred_bytes;
+    };
+    for (int step = 0; sender == nodes.end(); ++step) {
+      RACKFS_CHECK(step < 60'000);
+      for (ServerNode* node : nodes) get_sent_bytes(node) = 0;
+      GetWorld().RunFor(1ms);
+      sender = std::ranges::find_if(
+          nodes, [&](ServerNode* node) { return get_sent_bytes(node) >= kBlockBytes / 4; });
+    }
+    return **sender;
+  }
+
+  // Runs `start_cluster` twice. Each time, a holder of the first chunk is lost, and the second time
+  // the first server that sends data for the repair gets the fault.
+  void ExpectRepairLeaves(const std::function<void()>& start_cluster) {
+    std::vector<Duration> durations;
+    for (const bool has_fault : {false, true}) {
+      log_.reset();
+      start_cluster();
+      const ChunkId chunk_id = ListChunkIds().front();
+      const Nodes holders = ListHolders(chunk_id);
+      const TimePoint start_time = GetWorld().GetTime();
+      CutPower({holders.front()});
+      ServerNode& source = WaitForSender();
+      if (has_fault) InjectFault(source, GetParam());
+      ASSERT_TRUE(WaitUntil([&] {
+        return std::ranges::count_if(ListHolders(chunk_id), &ServerNode::IsRunning) >=
+               std::ssize(holders);
+      }));
+      durations.push_back(GetWorld().GetTime() - start_time);
+      faults_ = {};
+    }
+    ExpectBoundedDelay(durations.back(), durations.front());
+  }
+};
+
+TEST_P(SlowSourceTest, ReadLeavesAReplica) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(6 * kChunkMib);
+  ExpectReadLeaves(*SelectNodes().front());
+}
+
+TEST_P(SlowSourceTest, ColdReadLeavesItsOnlyCopy) {
+  StartColdCluster();
+  ExpectReadLeaves(*ListHolders(ListChunkIds()[1]).front());
+}
+
+TEST_P(SlowSourceTest, DegradedReadLeavesAMember) {
+  StartColdCluster();
+  SetRepairRate(0);
+  const std::vector<ChunkId> chunk_ids = ListChunkIds();
+  CutPower(ListHolders(chunk_ids.front()));
+  GetWorld().RunFor(5s);
+  ExpectReadLeaves(*ListHolders(chunk_ids[1]).front());
+}
+
+TEST_P(SlowSourceTest, CacheServersLeaveAReplica) {
+  StartCluster(2 * kChunkMib);
+  ExpectReadLeaves(*ListHolders(ListChunkIds().front()).front(), /*reader_count=*/20);
+}
+
+TEST_P(SlowSourceTest, CrowdLeavesACacheServer) {
+  StartCluster(2 * kChunkMib);
+  Nodes nodes = SelectNodes();
+  std::erase_if(nodes, [](ServerNode* node) { return !ListReplicas({node}).empty(); });
+  ExpectReadLeaves(*nodes.front(), /*reader_count=*/20);
+}
+
+TEST_P(SlowSourceTest, CrowdLeavesTheOnlyCopyOfAColdChunk) {
+  StartColdCluster();
+  ExpectReadLeaves(*ListHolders(ListChunkIds()[1]).front(), /*reader_count=*/6);
+}
+
+TEST_P(SlowSourceTest, RepairLeavesItsSource) {
+  ExpectRepairLeaves([&] { StartCluster(kChunkMib); });
+}
+
+TEST_P(SlowSourceTest, RebuildLeavesAMember) {
+  ExpectRepairLeaves([&] { StartColdCluster(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowSourceTest, ::testing::ValuesIn(kSlowServerFaults),
+                         [](const auto& info) { return GetFaultName(info.param); });
+
+using BusySourceTest = SlowSourceFixture;
+
+TEST_F(BusySourceTest, ReadersOfAFullLinkDecodeNothing) {
+  options_.chunkserver.cache_bytes = 0;
+  StartColdCluster();
+  const double initial_bytes = GetDecodedBytes();
+  EXPECT_GT(MeasureRead(/*reader_count=*/40), 4s);
+  EXPECT_EQ(GetDecodedBytes(), initial_bytes);
+}
+
+TEST_F(BusySourceTest, ReadersOfAFullDiskDecodeNothing) {
+  options_.chunkserver.cache_bytes = 0;
+  options_.bandwidth.disk_bandwidth = 20'000'000;
+  StartColdCluster();
+  for (ServerNode* node : SelectNodes())
+    node->disks.front()->GetConditions().bytes_per_second = options_.bandwidth.disk_bandwidth;
+  const double initial_bytes = GetDecodedBytes();
+  EXPECT_GT(MeasureRead(/*reader_count=*/12), 4s);
+  EXPECT_EQ(GetDecodedBytes(), initial_bytes);
+}
+
+TEST_F(BusySourceTest, SlowClientLinkCarriesLittleTwice) {
+  StartColdCluster();
+  NetworkLink& link = client_.process->GetHost().GetInterface().ingress;
+  link = {.bytes_per_second = 1'000'000};
+  const double initial_bytes = GetDecodedBytes();
+  ExpectContent();
+  EXPECT_LT(link.transferred_bytes, content_.size() * 105 / 100);
+  EXPECT_LT(GetDecodedBytes() - initial_bytes, content_.size() * 5 / 100);
+}
+
+}  // namespace
+}  // namespace rackfs
