@@ -22,6 +22,15 @@ constexpr double kMinRateFraction = 1.0 / 12;
 // A slower copy fetches pieces so small that their overhead costs more than the plan gains.
 constexpr double kMinBytesPerSecond = 160 * kKiB;
 
+// A plan has no idle rounds, so it could keep every disk at its cap, and would leave the clients
+// less disk time than a longer repair does. The time bound allows kEvenSpreadFactor times an even
+// spread, and the time of one copy. A plan uses that, less a margin for late copies.
+constexpr double kEvenSpreadFactor = 1.25;
+constexpr double kUsedCopyTimeFraction = 0.25;
+constexpr double kOverheadSeconds = 1.5;
+// Later tasks would take that disk time, so such a plan also keeps short chunks down to this rate.
+constexpr double kMinShortRateFraction = 1.0 / 48;
+
 // A plan would keep its low rates after the other tasks on a resource have ended.
 constexpr double kMinFreeFraction = 0.75;
 
@@ -120,8 +129,10 @@ class CopyPlanner {
 
   std::vector<PlannedCopy> BuildPlan() && {
     ChooseSources();
-    if (!ChooseDestinations() || !RemoveSlowCopies()) return {};
-    ChooseRates();
+    if (copies_.empty() || !ChooseDestinations()) return {};
+    const double min_seconds = ComputeMinSeconds();
+    if (!RemoveSlowCopies(min_seconds)) return {};
+    ChooseRates(min_seconds);
     return std::move(copies_);
   }
 
@@ -219,15 +230,36 @@ class CopyPlanner {
     return min_cost.has_value();
   }
 
+  // Returns a duration that is within the time bound, and that matters only if the disks limit it.
+  double ComputeMinSeconds() const {
+    double capacity = 1;
+    for (DiskIndex disk = 0; disk < catalog_.GetDiskCount(); ++disk) {
+      if (catalog_.GetDisk(disk).condition != DiskCondition::kHealthy) continue;
+      capacity += GetMinCapacity(budget_.ListResources({disk}, /*destination=*/std::nullopt));
+    }
+    capacity *= kBackgroundBandwidthFraction / BandwidthBudget::kDiskFraction;
+    double byte_count = 0;
+    // Each byte is read and written.
+    for (const PlannedCopy& copy : copies_) byte_count += 2.0 * copy.byte_count;
+    const PlannedCopy& longest = copies_.front();
+    return kEvenSpreadFactor * byte_count / capacity +
+           kUsedCopyTimeFraction * longest.byte_count / GetMinCapacity(longest.resources) -
+           kOverheadSeconds;
+  }
+
   // Leaves short chunks to later tasks. Returns false if a long one would be too slow.
-  bool RemoveSlowCopies() {
+  bool RemoveSlowCopies(double min_seconds) {
     std::vector<PlannedCopy> kept_copies;
     for (const PlannedCopy& copy : copies_) {
+      const bool is_long = copy.byte_count > copies_.front().byte_count / 2;
+      const double seconds = loads_.GetMaxSeconds(copy.resources);
+      const double fraction =
+          is_long || seconds > min_seconds ? kMinRateFraction : kMinShortRateFraction;
       const double min_rate =
-          std::max(kMinRateFraction * GetMinCapacity(copy.resources), kMinBytesPerSecond);
-      if (GetFairRate(loads_, copy) >= min_rate && IsNearlyFree(copy.resources)) {
+          std::max(fraction * GetMinCapacity(copy.resources), kMinBytesPerSecond);
+      if (copy.byte_count / seconds >= min_rate && IsNearlyFree(copy.resources)) {
         kept_copies.push_back(copy);
-      } else if (copy.byte_count > copies_.front().byte_count / 2) {
+      } else if (is_long) {
         return false;
       }
     }
@@ -242,17 +274,14 @@ class CopyPlanner {
     });
   }
 
-  // The copies on any resource need at most its free rate if each has this rate.
-  static double GetFairRate(const ResourceLoads& loads, const PlannedCopy& copy) {
-    return copy.byte_count / loads.GetMaxSeconds(copy.resources);
-  }
-
-  void ChooseRates() {
+  // The copies on any resource then need at most its free rate.
+  void ChooseRates(double min_seconds) {
     ResourceLoads loads(budget_);
     for (const PlannedCopy& copy : copies_) loads.AddBytes(copy.resources, copy.byte_count);
     for (PlannedCopy& copy : copies_) {
+      const double seconds = std::max(min_seconds, loads.GetMaxSeconds(copy.resources));
       copy.bytes_per_second =
-          std::max<uint64_t>(1, static_cast<uint64_t>(GetFairRate(loads, copy)));
+          std::max<uint64_t>(1, static_cast<uint64_t>(copy.byte_count / seconds));
     }
   }
 

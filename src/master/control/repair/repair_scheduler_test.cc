@@ -448,6 +448,17 @@ TEST(ShortRepairTest, PlanAlmostAlwaysFindsTheMostEvenChoiceOfSources) {
   EXPECT_LE(uneven_plan_count, 6);
 }
 
+TEST(ShortRepairTest, LeavesClientsTheDiskTimeThatTheBoundAllows) {
+  ClusterModel::Options options = {.rack_sizes = std::vector<size_t>(5, 3)};
+  for (options.seed = 1; options.seed <= 20; ++options.seed) {
+    const ClusterModel::RepairResult result =
+        ClusterModel(options).RepairLostRack(70, 1, 256 * kMiB);
+    EXPECT_EQ(result.unrepaired_count, 0);
+    EXPECT_GT(result.seconds, 1.25 * result.ideal_seconds);
+    EXPECT_LE(result.seconds, result.chunk_copy_seconds + 1.25 * result.min_seconds);
+  }
+}
+
 struct RackLoss {
   const char* name;
   ClusterModel::Options options;

@@ -1,0 +1,27 @@
+# A planned repair took disk time that the main job needs
+
+**Found by** [the benchmark](../main-job-seeks.md#measurements): at 540 MB/s during a rack repair, one run of three had a p99 of 1,127 ms and 68 refusals. 0.4.0 had none.
+
+**Cause.** Since [N82](0.4.0-N82-repair-beyond-the-plan.md), that repair is planned. A plan has no idle rounds, so every disk stayed at its cap of 24% for 50 s, where rounds averaged 21%. The repair then ended 10 s before its bound.
+The disks were 95% busy, so three points decide the tail.
+
+Simulated: `overload_benchmark 555 --file-mib 512 --seconds 90` (95 or 100 for the last three rows), with a temporary trace of the disks' schedulers. Cells have the seeds 5 and 6, the two of six in which the regression showed.
+
+| Build | Repair while all copies run, MB/s | Mean transfer, MiB | Median, ms | p99, ms | Refused |
+|---|---|---|---|---|---|
+| 0.4.0 | 155, 153 | 7.3 | 189, 167 | 865, 841 | 0, 0 |
+| b5bb98f1 | About 178 | 6.2 | 234, 234 | 1,085, 1,257 | 5, 39 |
+| The same with plans of six copy times | 154, 155 | 7.3 | 203, 181 | 926, 963 | 0, 27 |
+| A plan lasts 1.25 times the even spread | About 173 | 6.3 | 227, 210 | 1,123, 1,159 | 16, 20 |
+| Also half a copy time | About 170 | 6.1 | 230, 216 | 1,227, 1,188 | 12, 30 |
+| A quarter of one, and it keeps its short chunks (chosen) | 153, 154 | 5.7 | 195, 190 | 946, 1,082 | 0, 0 |
+
+The two failed rows left the short chunks to later tasks, which took the released rate at once. At 555 MB/s both releases are at their limit: 0.4.0 refused 16 requests with seed 1, and the fix 77 with seed 7 and 2 with seed 8.
+
+**Wrong guess.** I suspected the earlier refusals of a disk with a long queue. That rule triggered none of the first refusals in five traced runs; most followed requests that were really 1 to 2 s late.
+
+**Fix.** A plan lasts at least 1.25 times an even spread over the disks at 25%, plus a quarter of a copy time, less 1.5 s. That is within the bound by construction. It changes nothing where links limit the repair, as in the test of N82.
+
+**Cost.** A short repair that the disks limit takes up to a quarter longer, as a long one does. The CPU time of small fetches remains.
+
+**Test.** `ShortRepairTest.LeavesClientsTheDiskTimeThatTheBoundAllows`.
