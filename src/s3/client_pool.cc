@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
+#include <iterator>
 
 #include "client/administration.h"
 #include "common/path.h"
 #include "common/status.h"
+#include "runtime/linux/process_limits.h"
 #include "s3/errors.h"
 
 namespace rackfs::s3 {
@@ -19,6 +22,17 @@ constexpr size_t kMaxSecretCount = 10'000;
 constexpr size_t kMaxCachedGroupCount = 128;
 // More than one, so that the pool shrinks after a peak.
 constexpr size_t kMaxEvictionCount = 2;
+
+// The clients of a key keep opening connections long after their creation.
+constexpr Duration kDescriptorCheckInterval = 250ms;
+
+// The other half is for the connections that clients and callers open until the next check.
+bool IsUsingHalfOfTheDescriptors() {
+  std::error_code error;
+  const std::filesystem::directory_iterator entries("/proc/self/fd", error);
+  if (error) return error == std::errc::too_many_files_open;
+  return std::cmp_greater(std::distance(entries, {}), GetDescriptorLimit() / 2);
+}
 
 absl::Status MakeUnknownKeyError() {
   return MakeError("InvalidAccessKeyId",
@@ -42,7 +56,12 @@ std::shared_ptr<ClientGroup> ClientPool::FindClients(const std::string& access_k
   const MutexLock lock(mutex_);
   const auto entry = groups_.find(access_key);
   if (entry == groups_.end()) return nullptr;
-  entry->second.last_use_time = steady_clock::now();
+  const TimePoint now = entry->second.last_use_time = steady_clock::now();
+  // The caller then makes the check, which can block.
+  if (groups_.size() > 1 && now >= descriptor_check_time_) {
+    descriptor_check_time_ = now + kDescriptorCheckInterval;
+    return nullptr;
+  }
   return entry->second.group;
 }
 
@@ -63,12 +82,18 @@ absl::StatusOr<std::string> ClientPool::FetchSecretKey(const std::string& access
 
 absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::CreateClients(
     const std::string& access_key, const std::string& secret_key) {
+  while (IsUsingHalfOfTheDescriptors()) {
+    std::shared_ptr<ClientGroup> group;
+    const MutexLock lock(mutex_);
+    group = EvictIdleGroup(access_key);
+    if (!group) break;
+  }
   // Destroying a client can take a second, so that happens after the mutex has been released.
   std::array<std::shared_ptr<ClientGroup>, kMaxEvictionCount> evicted_groups;
   const MutexLock lock(mutex_);
   if (!groups_.contains(access_key)) {
     for (std::shared_ptr<ClientGroup>& group : evicted_groups) {
-      if (groups_.size() >= kMaxCachedGroupCount) group = EvictIdleGroup();
+      if (groups_.size() >= kMaxCachedGroupCount) group = EvictIdleGroup(access_key);
     }
     ClientConfig config = config_;
     config.masters = GetMasterAddresses(own_clients_->GetPrimaryClient());
@@ -82,11 +107,14 @@ absl::StatusOr<std::shared_ptr<ClientGroup>> ClientPool::CreateClients(
   return entry.group;
 }
 
-std::shared_ptr<ClientGroup> ClientPool::EvictIdleGroup() {
-  const auto entry = std::ranges::min_element(groups_, {}, [](const auto& candidate) {
-    return std::pair(candidate.second.group.use_count(), candidate.second.last_use_time);
+std::shared_ptr<ClientGroup> ClientPool::EvictIdleGroup(const std::string& retained_key) {
+  const auto is_in_use = [&](const auto& entry) {
+    return entry.second.group.use_count() > 1 || entry.first == retained_key;
+  };
+  const auto entry = std::ranges::min_element(groups_, {}, [&](const auto& candidate) {
+    return std::pair(is_in_use(candidate), candidate.second.last_use_time);
   });
-  if (entry->second.group.use_count() > 1) return nullptr;
+  if (entry == groups_.end() || is_in_use(*entry)) return nullptr;
   return std::move(groups_.extract(entry).mapped().group);
 }
 

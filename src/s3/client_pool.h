@@ -30,7 +30,8 @@ class ClientPool {
 
   absl::StatusOr<std::string> FetchSecretKey(const std::string& access_key);
 
-  // Call only after the caller has proved that it knows `secret_key`.
+  // Call only after the caller has proved that it knows `secret_key`. Also destroys the clients
+  // of idle keys while descriptors are scarce.
   absl::StatusOr<std::shared_ptr<ClientGroup>> CreateClients(const std::string& access_key,
                                                              const std::string& secret_key);
 
@@ -45,13 +46,15 @@ class ClientPool {
   };
 
   // Removes the least recently used group that no request holds, or returns null.
-  std::shared_ptr<ClientGroup> EvictIdleGroup() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::shared_ptr<ClientGroup> EvictIdleGroup(const std::string& retained_key)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const ClientConfig config_;
   const std::shared_ptr<ClientGroup> own_clients_;
   Mutex mutex_;
   std::map<std::string, CachedSecret> secrets_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, CachedGroup> groups_ ABSL_GUARDED_BY(mutex_);
+  TimePoint descriptor_check_time_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace rackfs::s3

@@ -1,4 +1,8 @@
+#include <utility>
+#include <vector>
+
 #include "client/namespace_version.h"
+#include "common/constants.h"
 #include "s3/conditions.h"
 #include "s3/errors.h"
 #include "s3/object_store.h"
@@ -92,16 +96,18 @@ absl::StatusOr<ContentDigest> PutFile(Context& context, const PublishOptions& ta
 // does, and no other request changes the key in between.
 Task<absl::StatusOr<ContentDigest>> PutSmallFile(Context& context, PublishOptions target,
                                                  uint64_t size) {
-  CO_RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(size)));
+  CO_RETURN_IF_ERROR(context.ReserveMemory({.gateway_bytes = size, .client_bytes = size}));
   co_await context.exchange.PrepareBody();
-  static_assert(kMaxSmallFileBytes <= kPayloadBlockBytes);
-  Buffer data;
+  std::vector<Buffer> blocks;
   WrittenContent content{.size = size};
   CO_ASSIGN_OR_RETURN(content.digest, ReadPayload(context, [&](Buffer block) {
-                        data = std::move(block);
+                        blocks.push_back(std::move(block));
                         return absl::OkStatus();
                       }));
-  const std::shared_ptr<Client> client = context.clients.BorrowClient();
+  const Buffer data = Buffer::Concatenate(std::exchange(blocks, {}));
+  const std::shared_ptr<Client> borrowed_client =
+      size <= kMaxSmallFileBytes ? context.clients.BorrowClient() : nullptr;
+  Client* const client = borrowed_client ? borrowed_client.get() : &context.client;
   absl::StatusOr<FileInfo> entry;
   if (!target.expected_file_id) {
     entry = co_await context.executor.WaitForResult(client->GetFileInfo(target.path));
@@ -136,7 +142,12 @@ Task<absl::StatusOr<ContentDigest>> PutContent(Context& context, PublishOptions 
   }
   co_await context.executor.AllowBlocking();
   CO_RETURN_IF_ERROR(CheckBucket(context.client, name.bucket));
-  co_return name.IsDirectory() ? PutDirectory(context, target) : PutFile(context, target);
+  if (name.IsDirectory()) co_return PutDirectory(context, target);
+  // Only WriteFile() is refused early under overload, whereas a stream waits for its turn.
+  if (size && *size <= kWriteBurstBytes) {
+    co_return co_await PutSmallFile(context, std::move(target), *size);
+  }
+  co_return PutFile(context, target);
 }
 
 // Returns the copy, or ErrorReason::kFileChanged if either key has changed since its lookup.

@@ -28,7 +28,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "cache_servers_stay_on_slow_replica.py",
     "cold_read_stays_on_faulty_link.py",
     "degraded_read_fails_beside_slow_member.py",
-    "gateway_with_many_teams_runs_out_of_descriptors.py",
     "lossy_links_slow_repair.py",
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
