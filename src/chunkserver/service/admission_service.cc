@@ -115,8 +115,8 @@ void AdmissionService::RecordTransfer(ServedDisk& disk, TeamId team_id, bool is_
   const auto record = [&](ResourceState& state, uint64_t fixed_cost) {
     const TimePoint now = server_.runtime.GetTime();
     const uint64_t cost = byte_count + (has_fixed_cost ? fixed_cost : 0);
-    (is_write ? state.writes : state.reads).RecordTransfer(now, team_id, cost);
-    if (!is_write) state.long_reads.RecordTransfer(now, team_id, cost);
+    (is_write ? state.writes : state.reads).RecordTransfer(now, team_id, cost, has_fixed_cost);
+    if (!is_write) state.long_reads.RecordTransfer(now, team_id, cost, has_fixed_cost);
   };
   record(GetDiskState(disk.id), GetFixedDiskCost(disk));
   if (server_.disks.size() > 1) record(server_state_, kFixedCost);
@@ -137,20 +137,26 @@ Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmissionService::Adm
     reply.header.set_has_spare_capacity(true);
     co_return reply;
   }
-  const uint64_t byte_count = header.byte_count() == 0
-                                  ? kMaxFrameBytes
-                                  : std::min(header.byte_count(), kMaxAtomicWriteBytes);
+  const uint64_t byte_count = std::min(header.byte_count(), kMaxAtomicWriteBytes);
+  const BandwidthEstimate& estimate = server_.bandwidth_estimator.GetEstimate();
+  // A full uplink drops packets. Many read connections then displace the few that forward writes,
+  // while each read stays too fast for its own limit.
+  const bool is_uplink_busy = estimate.uplink_utilization >= kMinBusyUplinkUtilization;
   const auto try_admit = [&](ResourceState& resource, uint64_t fixed_cost, uint64_t bandwidth,
                              Duration wait) {
     RequestBacklog& backlog = resource.GetBacklog(header);
     const RequestBacklog::Conditions conditions{
         .bandwidth = static_cast<double>(std::max<uint64_t>(bandwidth, 1)),
         .is_congested = resource.IsCongested(now, header),
-        .has_long_queue = wait >= kMinLongWait};
+        .has_long_queue = wait >= kMinLongWait,
+        .must_yield = !header.is_write() && is_uplink_busy && resource.writes.IsStarving(now)};
     if (header.is_repetition()) {
       return !conditions.is_congested || backlog.IsDraining(now, conditions.bandwidth);
     }
-    const uint64_t cost = (byte_count + fixed_cost) / CountSharingDisks(header);
+    uint64_t cost = byte_count + fixed_cost;
+    // Clients of release 0.4.0 state no size. Too large a guess would inflate the throughput.
+    if (byte_count == 0) cost = std::max(cost, backlog.EstimateRequestCost(now, context.team_id));
+    cost /= CountSharingDisks(header);
     if (backlog.TryAdmitRequest(now, {context.team_id, header.request_id(), cost}, conditions)) {
       return true;
     }
@@ -162,7 +168,7 @@ Task<absl::StatusOr<Message<proto::AdmitRequestResponse>>> AdmissionService::Adm
     }
     return false;
   };
-  const uint64_t link_bandwidth = server_.bandwidth_estimator.GetEstimate().available_rate;
+  const uint64_t link_bandwidth = estimate.available_rate;
   // The client also releases a request that was refused.
   const bool has_server_capacity =
       server_.disks.size() == 1 ||

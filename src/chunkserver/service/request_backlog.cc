@@ -2,15 +2,20 @@
 
 #include <algorithm>
 
+#include "common/constants.h"
+
 namespace rackfs {
 namespace {
 
 constexpr Duration kExpiryCheckInterval = 100ms;
+constexpr Duration kLateRequestMemory = 500ms;
 constexpr Duration kArrivalWindow = 300ms;
 
 // These bound the bandwidth that a refusing backlog assumes.
 constexpr double kMaxThroughputFactor = 1.25;
 constexpr double kMinBandwidthFraction = 0.25;
+
+constexpr double kYieldingLimitFraction = 0.25;
 
 double Square(uint64_t cost) { return static_cast<double>(cost) * static_cast<double>(cost); }
 
@@ -55,10 +60,26 @@ bool RequestBacklog::IsDraining(TimePoint now, double bandwidth) {
          EstimateCapacity(now, bandwidth) * ToSeconds(kArrivalWindow);
 }
 
-void RequestBacklog::RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost) {
+void RequestBacklog::RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost,
+                                    bool ends_request) {
   ExpireRequests(now);
   recent_transfers_.AddAmount(now, static_cast<double>(cost));
-  teams_[team_id].recent_transfers.AddAmount(now, static_cast<double>(cost));
+  Team& team = teams_[team_id];
+  team.recent_transfers.AddAmount(now, static_cast<double>(cost));
+  if (ends_request) team.recent_transferred_requests.AddAmount(now, 1);
+}
+
+uint64_t RequestBacklog::EstimateRequestCost(TimePoint now, TeamId team_id) const {
+  const auto team = teams_.find(team_id);
+  if (team == teams_.end()) return 0;
+  const double request_count = team->second.recent_transferred_requests.GetValue(now);
+  if (request_count == 0) return 0;
+  return static_cast<uint64_t>(std::min<double>(
+      team->second.recent_transfers.GetValue(now) / request_count, kMaxAtomicWriteBytes));
+}
+
+bool RequestBacklog::IsStarving(TimePoint now) const {
+  return IsRefusing(now) && late_request_time_ > now - kLateRequestMemory;
 }
 
 void RequestBacklog::ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id,
@@ -97,6 +118,7 @@ double RequestBacklog::ComputeLimit(TimePoint now, const Request& request, doubl
 double RequestBacklog::UpdateThreshold(TimePoint now, const Team& team, const Request& request,
                                        const Conditions& conditions) {
   double limit = ComputeLimit(now, request, conditions.bandwidth);
+  if (conditions.must_yield) return kYieldingLimitFraction * limit;
   const double max_threshold = std::max(limit, std::max(conditions.bandwidth, GetThroughput(now)) *
                                                    ToSeconds(options_.max_backlog_delay));
   if (now >= overload_time_ + options_.overload_memory) {

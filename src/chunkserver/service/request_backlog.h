@@ -70,6 +70,8 @@ class RequestBacklog {
     bool is_congested = false;
     // The resource itself has a long queue, so a stall elsewhere does not explain the backlog.
     bool has_long_queue = false;
+    // These requests starve those of another kind, so a fraction of the limit applies at once.
+    bool must_yield = false;
   };
 
   explicit RequestBacklog(const Options& options) : options_(options) {}
@@ -86,7 +88,14 @@ class RequestBacklog {
 
   // Call for all data of clients. Streams, bursts and the start of a flood are not announced, so
   // the released requests alone understate the throughput and miss the team that causes a queue.
-  void RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost);
+  // `ends_request` is true for about one transfer of each request.
+  void RecordTransfer(TimePoint now, TeamId team_id, uint64_t cost, bool ends_request = true);
+
+  // Returns the mean cost of the team's recent requests, from their transfers, or zero.
+  uint64_t EstimateRequestCost(TimePoint now, TeamId team_id) const;
+
+  // True while requests are refused and admitted ones are still delayed by `max_latency`.
+  bool IsStarving(TimePoint now) const;
 
   // Has no effect if the request is not pending.
   void ReleaseRequest(TimePoint now, TeamId team_id, uint64_t request_id, bool has_run);
@@ -105,6 +114,7 @@ class RequestBacklog {
     // Includes the refused requests.
     DecayingSum recent_arrivals;
     DecayingSum recent_transfers;
+    DecayingSum recent_transferred_requests;
     // The longest time past a `due_time`, as of the last ExpireRequests().
     Duration max_delay{};
   };

@@ -184,5 +184,39 @@ TEST(RequestBacklogOnsetTest, MinimumLimitAppliesUntilTheFirstRefusal) {
   EXPECT_FALSE(backlog.TryAdmitRequest(now, {1, admitted_count, kCost}, kCongested));
 }
 
+TEST(StarvationTest, OnlyARefusingBacklogWithALateRequestMakesAnotherYield) {
+  constexpr RequestBacklog::Options kOptions = {.base_count = 8};
+  RequestBacklog::Conditions conditions = {.bandwidth = 1e6, .is_congested = true};
+  uint64_t request_id = 0;
+  const auto count_admissions = [&](RequestBacklog& backlog, TimePoint now) {
+    int count = 0;
+    while (backlog.TryAdmitRequest(now, {.id = ++request_id, .cost = 1000}, conditions)) ++count;
+    return count;
+  };
+  const TimePoint start_time = TimePoint() + 1h;
+  RequestBacklog writes(kOptions);
+  EXPECT_GE(count_admissions(writes, start_time), 8);
+  EXPECT_FALSE(writes.IsStarving(start_time));
+  EXPECT_EQ(count_admissions(writes, start_time + 1500ms), 0);
+  EXPECT_TRUE(writes.IsStarving(start_time + 1500ms));
+  EXPECT_FALSE(writes.IsStarving(start_time + 3s));
+
+  RequestBacklog reads(kOptions);
+  conditions.must_yield = true;
+  EXPECT_EQ(count_admissions(reads, start_time), 2);
+}
+
+TEST(RequestCostTest, FollowsTheTransfersOfEachTeam) {
+  RequestBacklog backlog({.base_count = 4});
+  const TimePoint now = TimePoint() + 1h;
+  for (int index = 0; index < 100; ++index) {
+    backlog.RecordTransfer(now, /*team_id=*/1, 1000, /*ends_request=*/true);
+    backlog.RecordTransfer(now, /*team_id=*/2, 1'000'000, /*ends_request=*/index % 4 == 3);
+  }
+  EXPECT_NEAR(backlog.EstimateRequestCost(now + 1s, 1), 1000, 1);
+  EXPECT_NEAR(backlog.EstimateRequestCost(now + 1s, 2), 4'000'000, 1);
+  EXPECT_EQ(backlog.EstimateRequestCost(now + 1s, 3), 0);
+}
+
 }  // namespace
 }  // namespace rackfs
