@@ -30,6 +30,39 @@ class ReportTest : public RestoreTest {
   }
 };
 
+TEST_F(ReportTest, ChunkBehindBlockedPortsIsUnavailableAlsoAfterARestart) {
+  options_.master.control.dead_timeout = 10min;
+  StartCluster(1);
+  const Nodes holders = FindReplicaServers();
+  const auto set_blocked = [&](bool is_blocked) {
+    for (const ServerNode* node : holders)
+      node->host->GetInterface().has_blocked_ports = is_blocked;
+  };
+  const auto expect_unavailable_count = [&](uint64_t count) {
+    EXPECT_TRUE(WaitForStatus(
+        [&](const auto& status) {
+          return status.chunks().unavailable() == count &&
+                 status.chunkservers().suspect() == count * holders.size();
+        },
+        4min));
+    // A follower can answer the lookup.
+    GetWorld().RunFor(1s);
+    const FileCheck check = client_.RunTask(client_.core->CheckFile("/data/file", {})).value();
+    EXPECT_EQ(check.unavailable_ranges.size(), count);
+  };
+
+  set_blocked(true);
+  expect_unavailable_count(1);
+
+  CutPower(holders);
+  StartNodes(holders);
+  GetWorld().RunFor(5s);
+  expect_unavailable_count(1);
+
+  set_blocked(false);
+  expect_unavailable_count(0);
+}
+
 TEST_F(ReportTest, ChunkOfDeadServersIsLostOnlyOnceTheyReturnWithoutTheirDisks) {
   StartCluster(1);
   const Nodes holders = FindReplicaServers();

@@ -407,7 +407,9 @@ const char* ChunkLocator::DescribeReplica(Replica replica) const {
   // A frozen cluster compares none, and leaves the check of each replica to the client.
   const bool is_unconfirmed =
       !disk.is_reconciled && log_.GetRestoreState() != RestoreState::kFrozen;
-  return is_unconfirmed || IsServerSilent(disk.server_index) ? "suspect" : kGoodState.data();
+  const bool is_unreachable =
+      IsServerSilent(disk.server_index) || liveness_.IsUnresponsive(disk.server_index);
+  return is_unconfirmed || is_unreachable ? "suspect" : kGoodState.data();
 }
 
 bool ChunkLocator::IsServerSilent(ServerIndex server_index) const {

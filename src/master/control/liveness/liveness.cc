@@ -73,6 +73,14 @@ std::shared_ptr<const proto::Heartbeat> LivenessMonitor::GetHeartbeat(
   return server_index < arrivals_.size() ? arrivals_[server_index].heartbeat : nullptr;
 }
 
+void LivenessMonitor::SetUnresponsive(ServerIndex server_index, bool is_unresponsive) {
+  if (is_unresponsive) {
+    unresponsive_servers_.insert(server_index);
+  } else {
+    unresponsive_servers_.erase(server_index);
+  }
+}
+
 bool LivenessMonitor::IsDiskUnhealthy(ServerIndex server_index, DiskId disk_id) const {
   if (server_index >= has_unhealthy_disk_.size() || !has_unhealthy_disk_[server_index])
     return false;
@@ -335,6 +343,8 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   view.clock_offset_ms = reply->wall_clock_unix_ms() - GetMonotonicMs();
   view.unreliable_servers.assign(reply->unreliable_server_indexes().begin(),
                                  reply->unreliable_server_indexes().end());
+  view.unresponsive_servers.assign(reply->unresponsive_server_indexes().begin(),
+                                   reply->unresponsive_server_indexes().end());
   for (const proto::ZoneOutage& outage : reply->zone_outages()) {
     RecordZoneOutage(outage.zone(), request_time - std::chrono::milliseconds(outage.age_ms()));
   }
@@ -369,6 +379,12 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
   AdoptPeerSilences(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
   UpdateUnreliableServers(fresh_views, majority);
+  if (!context_.GetLog().GetLeadership()) {
+    unresponsive_servers_.clear();
+    for (const PeerView* view : fresh_views)
+      unresponsive_servers_.insert(view->unresponsive_servers.begin(),
+                                   view->unresponsive_servers.end());
+  }
   UpdateReachability(!fresh_views.empty() && fresh_views.size() + 1 >= majority);
 
   clock_.AddSamples(std::move(clock_offsets_ms), members.size(), runtime_.GetTime());
@@ -449,6 +465,10 @@ proto::LivenessView LivenessMonitor::BuildLocalView() const {
   view.set_max_feature_level(kMaxFeatureLevel);
   view.mutable_unreliable_server_indexes()->Add(local_unreliable_servers_.begin(),
                                                 local_unreliable_servers_.end());
+  if (context_.GetLog().GetLeadership()) {
+    view.mutable_unresponsive_server_indexes()->Add(unresponsive_servers_.begin(),
+                                                    unresponsive_servers_.end());
+  }
   if (AllowsChanges(context_.GetRestoreState()) && !IsIsolated()) {
     view.mutable_confirmed_history()->set_history_id(context_.GetClusterState().GetHistoryId());
     view.mutable_confirmed_history()->set_history_version(context_.GetHistoryVersion());

@@ -65,6 +65,13 @@ class LivenessMonitor {
   // True if the latest heartbeat of the server reports the disk as unhealthy.
   bool IsDiskUnhealthy(ServerIndex server_index, DiskId disk_id) const;
 
+  // The leader's verdict that the server sends heartbeats, but answers none of its requests. Every
+  // master learns it with the leader's next view.
+  void SetUnresponsive(ServerIndex server_index, bool is_unresponsive);
+  bool IsUnresponsive(ServerIndex server_index) const {
+    return unresponsive_servers_.contains(server_index);
+  }
+
   // Recent heartbeats whose name is not in the server table, in name order.
   std::vector<std::shared_ptr<const proto::Heartbeat>> GetUnregisteredHeartbeats() const;
 
@@ -139,6 +146,7 @@ class LivenessMonitor {
     // Indexed by ServerIndex. An omitted server is not silent.
     std::vector<Duration> silences;
     std::vector<ServerIndex> unreliable_servers;
+    std::vector<ServerIndex> unresponsive_servers;
     std::string release_version;
     std::optional<proto::ConfirmedHistory> confirmed_history;
     bool is_request_pending = false;
@@ -172,6 +180,9 @@ class LivenessMonitor {
   DeletionDelayTracker deletion_delay_tracker_{settings_.deletion_delay};
   const std::string master_name_;
   HeartbeatReceiver receiver_;
+
+  // A follower has those of the leader's view.
+  absl::btree_set<ServerIndex> unresponsive_servers_;
 
   Semaphore collection_mutex_;
   Duration listening_time_{};

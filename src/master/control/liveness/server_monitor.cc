@@ -182,7 +182,14 @@ void ServerMonitor::RefreshServer(ServerIndex server_index) {
   const bool is_registration_waiting = registrar_.IsWaiting(record.name);
   server.is_reachable = !record.is_removed && AcceptHeartbeat(server_index);
 
-  const bool is_failing = server.is_reachable && IsFailingRequests(server_index);
+  if (!server.is_reachable && IsHeard(server_index)) {
+    // The requests that failed before a restart say nothing about the new boot.
+    const uint64_t boot_id = context_.liveness.GetHeartbeat(server_index)->boot_id();
+    if (std::exchange(server.unregistered_boot_id, boot_id) != boot_id)
+      context_.GetRequestFailures(server_index) = {};
+  }
+  const bool is_failing = IsHeard(server_index) && IsFailingRequests(server_index);
+  context_.liveness.SetUnresponsive(server_index, is_failing);
   if (server.is_reachable && context_.GetRequestFailures(server_index).count > 0 &&
       (is_failing || context_.GetTime() >= server.probe_time + kFailureProbeInterval)) {
     ProbeServer(server);
@@ -244,7 +251,8 @@ bool ServerMonitor::AwaitsRegistration(DiskIndex disk_index) const {
   if (heartbeat == nullptr) return true;
   const proto::DiskHealth* health = FindReportedDisk(*heartbeat, disk.disk_id, 0);
   return heartbeat->boot_id() != context_.GetServers().GetServer(disk.server_index).boot_id &&
-         health != nullptr && !health->is_unhealthy();
+         health != nullptr && !health->is_unhealthy() &&
+         !context_.liveness.IsUnresponsive(disk.server_index);
 }
 
 bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {

@@ -67,6 +67,8 @@ class ServerMonitor {
 
  private:
   struct Server {
+    // The latest boot that has asked for its registration.
+    uint64_t unregistered_boot_id = 0;
     // The latest heartbeat of the registered boot.
     std::shared_ptr<const proto::Heartbeat> heartbeat;
     // Heartbeats of the registered boot are arriving, and its stamp is consistent.
