@@ -93,6 +93,14 @@ bool SourceMonitor::IsSlowerThanOthers(const proto::ReplicaLocation& replica) co
   return IsSlow(replica) && sources_.at(FetchSource::FromReplica(replica)).is_compared;
 }
 
+bool SourceMonitor::HasBusySource() const {
+  return std::ranges::any_of(sources_, [now = runtime_.GetTime()](const auto& entry) {
+    const Source& state = entry.second;
+    const Duration max_age = state.pending_fetches.empty() ? kProbeDelay : kBusyHistoryLifetime;
+    return now < state.busy_until && state.busy_time > now - max_age;
+  });
+}
+
 bool SourceMonitor::ShouldLeave(const FetchSource& source, Alternative alternative) {
   const bool has_alternative = alternative.kind != Alternative::Kind::kNone;
   if (IsSlow(source)) return has_alternative;
@@ -234,7 +242,6 @@ Task<> SourceMonitor::ProbeLoad(FetchSource source, Source& state) {
 void SourceMonitor::MarkBusy(Source& state, Duration report_latency) {
   state.busy_time = runtime_.GetTime();
   state.busy_until = state.busy_time + kBusyReportLifetime + report_latency;
-  busy_until_ = std::max(busy_until_, state.busy_until);
 }
 
 void SourceMonitor::MarkSlow(Source& state) {

@@ -97,8 +97,8 @@ class SourceMonitor {
   // Avoids a disk that a decoder has found slow, and its server as a relay.
   void AdoptVerdict(const proto::ReplicaLocation& replica);
 
-  // True if a source has just reported a high load, or refused a fetch for it.
-  bool HasBusySource() const { return runtime_.GetTime() < busy_until_; }
+  // True if a fetch waits for a source that reports a high load, or one has just refused a fetch.
+  bool HasBusySource() const;
 
   // Runs `fetch`, which requests `length` bytes of `source`, and records its rate.
   template <typename Reply>
@@ -207,7 +207,6 @@ class SourceMonitor {
   const std::function<void(DiskId)> on_late_disk_;
   std::map<FetchSource, Source> sources_;
   // The latest of all sources.
-  TimePoint busy_until_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
   TimePoint next_removal_time_ = TimePoint::min();
   // The latest trials of a disk and of a relay, unless a verdict has followed.

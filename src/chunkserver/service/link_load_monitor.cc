@@ -24,8 +24,10 @@ void LinkLoadMonitor::SampleTraffic(TimePoint now, uint64_t payload_bytes, uint6
   std::erase_if(streams_, [](const SampledStream& entry) { return entry.stream.expired(); });
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  const bool had_unsent_bytes = std::exchange(has_unsent_bytes_, false);
   for (SampledStream& entry : std::views::take(streams_, kMaxSampledStreamCount)) {
     const TransportState state = entry.stream.lock()->GetTransportState();
+    has_unsent_bytes_ |= state.unsent_bytes > 0;
     sent_bytes += TakeIncrease(entry.acknowledged_bytes, state.acknowledged_bytes);
     received_bytes += TakeIncrease(entry.received_bytes, state.received_bytes);
   }
@@ -34,8 +36,11 @@ void LinkLoadMonitor::SampleTraffic(TimePoint now, uint64_t payload_bytes, uint6
   const uint64_t byte_count = std::max(
       {sent_bytes, received_bytes, streams_.size() > kMaxSampledStreamCount ? completed_bytes : 0});
   const double seconds = ToSeconds(now - std::exchange(sample_time_, now));
-  if (static_cast<double>(byte_count) > seconds * static_cast<double>(GetMinLinkRate(bandwidth)))
-    busy_until_ = now + kBusyDuration;
+  const auto min_bytes =
+      static_cast<uint64_t>(seconds * static_cast<double>(GetMinLinkRate(bandwidth)));
+  if (byte_count > min_bytes) busy_until_ = now + kBusyDuration;
+  is_sending_slowly_ = had_unsent_bytes && has_unsent_bytes_ && sent_bytes <= min_bytes &&
+                       streams_.size() <= kMaxSampledStreamCount;
 }
 
 }  // namespace rackfs

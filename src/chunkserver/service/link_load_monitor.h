@@ -26,6 +26,9 @@ class LinkLoadMonitor {
   // True if the link has just carried GetMinLinkRate() in one direction.
   bool IsBusy() const { return sample_time_ < busy_until_; }
 
+  // True if bytes have waited in two samples, between which less than that rate was sent.
+  bool IsSendingSlowly() const { return is_sending_slowly_; }
+
  private:
   struct SampledStream {
     std::weak_ptr<const Stream> stream;
@@ -36,6 +39,8 @@ class LinkLoadMonitor {
   // The oldest first.
   std::vector<SampledStream> streams_;
   uint64_t payload_bytes_ = 0;
+  bool has_unsent_bytes_ = false;
+  bool is_sending_slowly_ = false;
   TimePoint sample_time_;
   TimePoint busy_until_ = TimePoint::min();
 };
