@@ -133,9 +133,10 @@ void CacheService::UpdateLimits(bool is_repair_active) {
 }
 
 std::optional<AdmissionPool> CacheService::SelectPool(const proto::ReadCacheRequest& request) {
+  // ReadCache() checks the caller.
   const absl::StatusOr<proto::ChunkGrant> grant =
-      CheckToken(server_, request.cache_token(), proto::ChunkGrant::OPERATION_READ,
-                 request.offset(), request.length());
+      CheckToken(server_, {.is_server = true}, request.cache_token(),
+                 proto::ChunkGrant::OPERATION_READ, request.offset(), request.length());
   if (!grant.ok()) return std::nullopt;
   const TimePoint now = server_.runtime.GetTime();
   DecayingSum& served_bytes = demand_.GetServedBytes(now, grant->chunk_id(), request.offset());
@@ -164,9 +165,10 @@ Task<absl::StatusOr<Message<proto::ReadChunkResponse>>> CacheService::ReadCache(
     RequestContext context, Message<proto::ReadCacheRequest> request) {
   const proto::ReadCacheRequest& header = request.header;
   CO_RETURN_IF_ERROR(ValidateRange(header.offset(), header.length(), kCacheSegmentBytes));
-  CO_ASSIGN_OR_RETURN(const proto::ChunkGrant grant,
-                      CheckToken(server_, header.cache_token(), proto::ChunkGrant::OPERATION_READ,
-                                 header.offset(), header.length()));
+  CO_ASSIGN_OR_RETURN(
+      const proto::ChunkGrant grant,
+      CheckToken(server_, context.principal, header.cache_token(),
+                 proto::ChunkGrant::OPERATION_READ, header.offset(), header.length()));
   if (!context.has_own_pool) co_return MakeRedirectError();
   BlockCache::Read read{
       .chunk_id = grant.chunk_id(),

@@ -1,5 +1,6 @@
 #include "chunkserver/service/chunk_token.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -34,9 +35,17 @@ absl::Status CheckLifetime(ServerContext& server, const proto::ChunkGrant& grant
 
 }  // namespace
 
-absl::StatusOr<proto::ChunkGrant> CheckToken(ServerContext& server, const std::string& token,
+absl::StatusOr<proto::ChunkGrant> CheckToken(ServerContext& server, const Principal& caller,
+                                             const std::string& token,
                                              proto::ChunkGrant::Operation operation,
                                              uint64_t offset, uint64_t length) {
+  const auto& revoked_key_ids = server.fence.GetState().highest_stamp().revoked_key_ids();
+  if (!caller.is_server && std::ranges::count(revoked_key_ids, caller.key_id) > 0) {
+    // The client then asks the masters for another token, and reports their refusal.
+    return WithReason(absl::PermissionDeniedError(
+                          absl::StrFormat("the access key is revoked: key_id=%d", caller.key_id)),
+                      ErrorReason::kTokenExpired);
+  }
   auto grant =
       ParseSignedMessage<proto::ChunkGrant>(server.keys, SignaturePurpose::kChunkToken, token);
   if (!grant) return absl::PermissionDeniedError("chunk token has an invalid signature");

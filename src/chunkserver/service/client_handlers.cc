@@ -35,9 +35,10 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
                                              const Request& request, uint64_t max_length,
                                              uint64_t buffer_bytes) {
   CO_RETURN_IF_ERROR(ValidateRange(request.offset(), request.length(), max_length));
-  CO_ASSIGN_OR_RETURN(proto::ChunkGrant grant,
-                      CheckToken(server, request.read_token(), proto::ChunkGrant::OPERATION_READ,
-                                 request.offset(), request.length()));
+  CO_ASSIGN_OR_RETURN(
+      proto::ChunkGrant grant,
+      CheckToken(server, context.principal, request.read_token(), proto::ChunkGrant::OPERATION_READ,
+                 request.offset(), request.length()));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
   // The ticket of a decoder could make its disk refuse the read of its own member.
   if (buffer_bytes == 0 || FindStripeToDecode(grant, disk->id)) {

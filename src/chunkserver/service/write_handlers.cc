@@ -60,8 +60,8 @@ absl::StatusOr<ChainPosition> FindChainPosition(ServerContext& server,
                                                 const RequestContext& context,
                                                 const Request& request, uint64_t length) {
   ASSIGN_OR_RETURN(proto::ChunkGrant grant,
-                   CheckToken(server, request.write_token(), proto::ChunkGrant::OPERATION_WRITE,
-                              request.offset(), length));
+                   CheckToken(server, context.principal, request.write_token(),
+                              proto::ChunkGrant::OPERATION_WRITE, request.offset(), length));
   if (std::cmp_greater_equal(request.replica_index(), grant.replicas_size())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("replica_index is outside the chain: replica_index=%d replica_count=%d",

@@ -1,6 +1,8 @@
 // A restore of the masters does not make a revoked or expired key valid again.
 
 #include "metadata/metadata_state.h"
+#include "protocol/chunkserver_methods.h"
+#include "protocol/master_methods.h"
 #include "simulation/restore/restore_fixture.h"
 
 namespace rackfs {
@@ -54,6 +56,39 @@ TEST_F(RevokedKeyTest, RevocationOutlastsTheAcceptanceOfAStateWithoutTheKey) {
   RestoreBackup("later");
 
   EXPECT_FALSE(IsValid(key));
+}
+
+TEST_F(RevokedKeyTest, ChunkserversRefuseTheTokensOfARevokedKey) {
+  const AccessKey key = client_.RunTask(client_.core->CreateAccessKey("video")).value();
+  ASSERT_OK(WriteText("/video/file", "text"));
+  auto& rpc_client = client_.process->CreateComponent<RpcClient>(
+      client_.process->GetRuntime(),
+      RpcClientOptions{{key.access_key, key.secret_key}, options_.use_encryption});
+  const CallOptions call_options = {.deadline = GetWorld().GetTime() + 1min};
+  proto::QueryRequest query;
+  query.mutable_lookup_extents()->mutable_file()->set_path("/video/file");
+  query.mutable_lookup_extents()->set_length(4);
+  const auto lookup = client_.RunTask(rpc_client.Call(
+      kQueryMethod, SimulatedCluster::GetAddress(*cluster_->FindLeader()), query, call_options));
+  ASSERT_OK(lookup);
+  const auto& extent = lookup->header.extents(0);
+  proto::ReadChunkRequest request;
+  request.set_read_token(extent.read_token());
+  request.set_disk_id(extent.replicas(0).disk_id());
+  request.set_offset(extent.extent().chunk_offset());
+  request.set_length(4);
+  const auto read_chunk = [&] {
+    return client_
+        .RunTask(
+            rpc_client.Call(kReadChunkMethod, extent.replicas(0).address(), request, call_options))
+        .status();
+  };
+  ASSERT_OK(read_chunk());
+
+  ASSERT_OK(RevokeKey({.team_id = key.team_id, .key_id = key.key_id}));
+  GetWorld().RunFor(1s);
+
+  EXPECT_TRUE(absl::IsPermissionDenied(read_chunk()));
 }
 
 TEST_F(RevokedKeyTest, RevocationSucceedsWithoutChunkservers) {
