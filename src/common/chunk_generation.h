@@ -10,6 +10,11 @@ namespace rackfs {
 inline constexpr int kGenerationBits = 24;
 inline constexpr uint32_t kMaxGeneration = (1U << kGenerationBits) - 1;
 
+// The epoch of the masters' state that has issued `chunk_id`.
+constexpr uint32_t GetChunkEpoch(ChunkId chunk_id) {
+  return static_cast<uint32_t>(chunk_id) >> kGenerationBits;
+}
+
 // From feature level 3 on, the generation of a slot starts at a random value in this range. The
 // highest leaves a slot more than four million uses.
 inline constexpr uint32_t kMinRandomGeneration = 1U << 22;

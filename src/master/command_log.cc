@@ -38,11 +38,21 @@ bool CommandLog::IsRestorePending() const {
 }
 
 bool CommandLog::IsRestoreRecent() const {
+  return GetClusterState().GetEpoch() != 0 && !HasBackupOfEpoch() && IsEpochRecent();
+}
+
+bool CommandLog::IsLostHistoryExpired() const {
+  return GetClusterState().HasFeatureLevel(kFeatureLevel5) && HasBackupOfEpoch() &&
+         !IsEpochRecent();
+}
+
+bool CommandLog::HasBackupOfEpoch() const {
   const ClusterState& state = GetClusterState();
-  if (state.GetEpoch() == 0 ||
-      state.GetBackupHolds().GetProgress().finished_log_index() > state.GetEpochStartLogIndex()) {
-    return false;
-  }
+  return state.GetBackupHolds().GetProgress().finished_log_index() > state.GetEpochStartLogIndex();
+}
+
+bool CommandLog::IsEpochRecent() const {
+  const ClusterState& state = GetClusterState();
   // An acceptance below level 3 stored no time. The restore epoch is the second of the restore.
   const int64_t start_unix_ms = state.GetEpochStartUnixMs() != 0
                                     ? state.GetEpochStartUnixMs()

@@ -35,6 +35,7 @@ class CommandLog : public MasterContext {
 
   uint64_t GetHistoryVersion() const override;
   RestoreState GetRestoreState() const override;
+  bool IsLostHistoryExpired() const override;
 
   // True below kMinServedFeatureLevel, unless a simulation creates the state of a lower level.
   bool NeedsMigration() const;
@@ -92,6 +93,9 @@ class CommandLog : public MasterContext {
   // See LoggedRestoreStatus.
   bool IsRestorePending() const;
   bool IsRestoreRecent() const;
+  bool HasBackupOfEpoch() const;
+  // True for `trash.lifetime` after the last accepted rollback.
+  bool IsEpochRecent() const;
 
   template <typename Result>
   Task<absl::StatusOr<Result>> Propose(proto::Command command, TimePoint deadline);

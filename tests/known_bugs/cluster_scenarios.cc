@@ -9,6 +9,7 @@
 #include "simulation/harness/reader_crowd.h"
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/repair/last_replica_fixture.h"
+#include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -40,6 +41,24 @@ class ClusterScenario : public ControlTest {
     return delegation;
   }
 };
+
+TEST_F(UnchosenCommitTest, RecoveryAfterManyLaterLeaders) {
+  StartCluster(1);
+  GetWorld().RunFor(1s);
+  for (const char* path : {"/first", "/acknowledged"}) {
+    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
+  }
+  survivor_ = cluster_->FindLeader();
+  CutPower(SelectNodes("master"));
+  for (int count = 0; count < 20; ++count) {
+    StartNodes(SelectOtherMasters());
+    GetWorld().RunFor(5s);
+    CutPower(SelectOtherMasters());
+  }
+  RecoverFrom(*survivor_);
+  client_ = cluster_->StartClient("other-client");
+  RecordProperty("kept_count", client_.RunTask(client_.core->GetFileInfo("/acknowledged")).ok());
+}
 
 TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
   options_.chunkservers_per_rack = 3;

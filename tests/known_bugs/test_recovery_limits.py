@@ -7,12 +7,13 @@ import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
-from test_server_quorum import start_nodes_except
+from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 from test_upgrade import get_release_binary
 
 pytestmark = pytest.mark.known_bug
@@ -142,3 +143,70 @@ def test_key_stays_revoked_after_65_revocations_and_a_restore(cluster, tmp_path)
 
     result = CommandLine(tmp_path / "revoked").try_command("ls", "/video")
     check_promise(result.returncode != 0, "the revoked key is accepted")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_cluster_is_healthy_after_the_restore_of_expired_trash(cluster):
+    cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "1s"})
+    cluster.write_file("/file", b"content")
+    chunk_ids = get_chunk_ids(cluster, "/file")
+    cluster.wait_for_sealed_replicas("/file", 0)
+    cluster.run_command("rm", "/file")
+    cluster.run_command(*get_backup_command(cluster))
+    cluster.run_command("settings", "set", "trash.lifetime=1s", "--force")
+    wait_until(lambda: not chunk_ids & {item["chunk_id"] for _, item in cluster.audit_disks()})
+
+    restore_backup(cluster)
+
+    result = cluster.try_command("wait-healthy", "--timeout=10s")
+    check_promise(result.returncode == 0, result.stderr.decode())
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_master_of_an_unaccepted_restore_joins_the_accepted_group(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    master = cluster.get_nodes(role="master")[-1]
+    cluster.run_command(*get_backup_command(cluster))
+    cluster.stop_nodes()
+    empty_disks([master])
+    cluster.run_command("master-state", "restore", cluster.directory / "backup", "--config",
+                        master.config_file, "--min-restore-epoch", int(time.time()) + 86400)
+    save_disks([master])
+    restore_backup(cluster)
+    kill_nodes(cluster, name=master.name)
+    roll_back_disks([master])
+
+    start_nodes_except(cluster)
+
+    result = cluster.try_command("wait-healthy", "--timeout=10s")
+    check_promise(result.returncode == 0, result.stderr.decode())
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_formatted_masters_that_start_alone_join_their_grown_group(deployed_cluster):
+    cluster = deployed_cluster
+    earlier_files = {name: Path(cluster.nodes[name].config_file).read_text()
+                     for name in cluster.masters}
+    network = cluster.racks["rack1"][0].removesuffix("1")
+    added_names = [f"master{number}" for number in (4, 5, 6)]
+    for number, name in enumerate(added_names, start=4):
+        cluster.racks[f"rack{number}"] = [f"{network}{number}"]
+        cluster.masters[name] = f"{network}{number}"
+    cluster.apply_topology()
+    for node in (cluster.nodes[name] for name in added_names):
+        cluster.run_command("add-master", node.name, "--address", node.address, "--rack", node.rack)
+    for name in cluster.masters:
+        cluster.stop_node(name)
+    for name, text in earlier_files.items():
+        node = cluster.nodes[name]
+        Path(node.config_file).write_text(text)
+        empty_disks([node])
+        cluster.run_command("format", "--config", node.config_file)
+        cluster.start_node(name)
+    wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+
+    for name in added_names:
+        cluster.start_node(name)
+
+    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
+    check_promise(result.returncode == 0, result.stderr.decode())

@@ -114,3 +114,10 @@ def test_first_server_of_a_returning_zone_receives_no_copies(measure_scenario):
     """ZoneIsReplacedAfterItsTimeout is the same with a zone that returns at once."""
     copied_count = measure_scenario("ReplacedZoneReturnsServerByServer", "copied_count")
     check_promise(copied_count == 0, f"the server received {copied_count} chunks")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_recovery_keeps_its_suffix_after_20_later_leaders(measure_scenario):
+    """Not strict, because the survivor may have stored its commit index in another schedule."""
+    kept_count = measure_scenario("RecoveryAfterManyLaterLeaders", "kept_count")
+    check_promise(kept_count == 1, "the acknowledged directory is lost")

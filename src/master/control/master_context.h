@@ -50,6 +50,9 @@ class MasterContext {
   virtual uint64_t GetHistoryVersion() const = 0;
 
   virtual RestoreState GetRestoreState() const = 0;
+  // True from feature level 5 on if a backup has finished since the last accepted rollback, and
+  // `trash.lifetime` has passed since that. No earlier backup is then promised to be intact.
+  virtual bool IsLostHistoryExpired() const = 0;
   // Only HistoryConfirmer and RollbackDetector change it.
   virtual RestoreEvidence& GetRestoreEvidence() = 0;
 

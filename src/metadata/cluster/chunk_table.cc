@@ -11,7 +11,6 @@ namespace rackfs {
 namespace {
 
 uint32_t GetGeneration(uint32_t tag) { return tag & kMaxGeneration; }
-uint32_t GetTagEpoch(uint32_t tag) { return tag >> kGenerationBits; }
 
 ChunkOverhead ComputeOverhead(const ChunkRecord& record) {
   if (record.IsFree()) return {};
@@ -99,7 +98,7 @@ int64_t ChunkTable::CountUnreferencedBytes() const {
 bool ChunkTable::WasIssued(ChunkId chunk_id, uint32_t epoch) const {
   const ChunkSlot slot = GetChunkSlot(chunk_id);
   const auto tag = static_cast<uint32_t>(chunk_id);
-  return slot < records_.GetSize() && GetTagEpoch(tag) == epoch && tag <= records_[slot].tag;
+  return slot < records_.GetSize() && GetChunkEpoch(chunk_id) == epoch && tag <= records_[slot].tag;
 }
 
 ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch, TeamId owner,
@@ -117,7 +116,7 @@ ChunkId ChunkTable::CreateChunk(std::span<const DiskIndex> disks, uint32_t epoch
   ChunkRecord& record = records_.GetMutable(slot);
   uint32_t generation = GetGeneration(record.tag) + 1;
   // Clusters that were restored from one backup diverge at the new epoch.
-  if (seed && (generation <= kMinRandomGeneration || GetTagEpoch(record.tag) != epoch)) {
+  if (seed && (generation <= kMinRandomGeneration || GetChunkEpoch(record.tag) != epoch)) {
     generation = kMinRandomGeneration + HashReplica(*seed, slot) % kRandomGenerationCount;
   }
   record.tag = epoch << kGenerationBits | generation;

@@ -1,6 +1,7 @@
 // The commands of ClusterState that add, mark and delete replicas.
 #include <algorithm>
 
+#include "common/chunk_generation.h"
 #include "common/status.h"
 #include "metadata/cluster/cluster_state.h"
 
@@ -118,6 +119,8 @@ absl::Status ClusterState::DeleteOrphans(const proto::DeleteOrphans& command) {
       if (chunks_.FindChunk(chunk_id) != nullptr) NotifyChunkChanged(chunk_id);
     } else if (chunks_.FindChunk(chunk_id) != nullptr) {
       SetReplicaState(chunk_id, disk_index, ReplicaState::kDamaged);
+    } else if (HasFeatureLevel(kFeatureLevel5) && GetChunkEpoch(chunk_id) < epoch_) {
+      ScheduleDeletion(chunk_id, disk_index, 0);
     }
   }
   return absl::OkStatus();

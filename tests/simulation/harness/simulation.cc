@@ -276,7 +276,7 @@ class Simulation {
     const ClientNode client = cluster_.StartClient("verifier");
     RETURN_IF_ERROR(RunStep(client, PurgeAllFiles(*client.core), "purge failed"));
     RETURN_IF_ERROR(CloseClient(client));
-    // The replicas of a lost history are never deleted.
+    // The replicas of a lost history wait for a new backup and for the lifetime of the trash.
     if (is_history_replaced_) return absl::OkStatus();
     const TimePoint deadline = world_.GetTime() + kRecoveryTimeout;
     RETURN_IF_ERROR(WaitForCondition([&](InvariantChecker& checker) {

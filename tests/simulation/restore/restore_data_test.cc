@@ -677,6 +677,48 @@ TEST_F(RestoreDataTest, PurgeBetweenTwoRecoveriesFreesItsReplicasAfterANewBackup
   EXPECT_EQ(ListReplicas(SelectNodes()).size(), 0);
 }
 
+class LostHistoryTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    options_.master.trash_lifetime = 5min;
+    options_.master.control.scrub_period = 1min;
+    StartCluster(1);
+    CreateBackup();
+    ASSERT_OK(WriteFile("/lost"));
+    const FileLayout layout = client_.RunTask(client_.core->LocateFile("/lost")).value();
+    lost_chunk_name_ = absl::StrFormat("%016x", layout.extents[0].chunk_id);
+    GetWorld().RunFor(15s);
+    RestoreBackup();
+    ASSERT_OK(AcceptRestore());
+  }
+
+  void TearDown() override { ExpectFullRedundancy(); }
+
+  size_t CountLostReplicas() {
+    return std::ranges::count_if(ListReplicas(SelectNodes()), [&](const std::string& path) {
+      return path.find(lost_chunk_name_) != std::string::npos;
+    });
+  }
+
+  std::string lost_chunk_name_;
+};
+
+TEST_F(LostHistoryTest, ChunksOutlastANewBackupOnlyForTheLifetimeOfTheTrash) {
+  CreateBackup("new");
+  GetWorld().RunFor(4min);
+  EXPECT_EQ(CountLostReplicas(), 3);
+  GetWorld().RunFor(4min);
+  EXPECT_EQ(CountLostReplicas(), 0);
+}
+
+TEST_F(LostHistoryTest, ChunksOutlastTheLifetimeOfTheTrashOnlyUntilANewBackup) {
+  GetWorld().RunFor(8min);
+  EXPECT_EQ(CountLostReplicas(), 3);
+  CreateBackup("new");
+  GetWorld().RunFor(3min);
+  EXPECT_EQ(CountLostReplicas(), 0);
+}
+
 TEST_F(RestoreDataTest, PurgeAfterANewBackupDeletesTheReplicasWithLaterBytes) {
   AcceptOlderOfTwoBackups();
   CreateBackup("new");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/chunk_generation.h"
 #include "common/replica_digest.h"
 #include "master/control/repair/chunk_assessment.h"
 #include "protocol/chunkserver_methods.h"
@@ -307,7 +308,9 @@ void InventoryReconciler::CompareReplica(DiskIndex disk, ChunkId chunk_id, uint3
     differences.suspect_chunk_ids.push_back(chunk_id);
   } else if (!replica && !state.GetPendingDeletions(disk).contains(chunk_id) &&
              !state.IsRepairRunning(chunk_id, disk) &&
-             (record != nullptr || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()))) {
+             (record != nullptr || state.GetChunks().WasIssued(chunk_id, state.GetEpoch()) ||
+              (GetChunkEpoch(chunk_id) < state.GetEpoch() &&
+               context_.master.IsLostHistoryExpired()))) {
     differences.unlisted_chunk_ids.push_back(chunk_id);
   }
 }
