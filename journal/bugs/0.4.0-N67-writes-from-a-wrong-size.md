@@ -19,6 +19,9 @@ A request that holds the inode's lock could also wait until its timeout for a fa
 | `ERESTARTSYS` | FUSE rejects that number in a reply |
 | `EINTR` for [`RWF_NOAPPEND`](0.4.0-N16-noappend-write-is-appended.md) too | Plain appends beside another client's, which succeed today, would get it |
 
+**Wrong guess.** The first version took every offset below the size for data. A model that tested it had two mounts write the halves of a new file, and `stdio` and `io_submit` got `EINTR` in the hole, where `expects_no_data` had accepted them.
+Such a write is now committed synchronously with that condition, and gets `EINTR` only if it is refused. That costs a commit for each, until a probe has narrowed the sizes.
+
 **Tests.** `test_mount_write_retries.py`.
 
 **Remains.** A program that does not repeat a write after `EINTR`, such as one that uses `stdio`, still sees an error (`append_needs_no_retry_after_a_mount_resumes`).

@@ -32,9 +32,10 @@ The zeros in a lapse [have since been closed](../mount-page-cache.md#mappings-by
 it now serves a page that it has refused twice for that descriptor. A `read` of the range forgets the refusals, so a program that falls back from `sendfile` never caches a page.
 
 **Wrong guess.** One count for each descriptor admitted a `sendfile` of 1 MiB, which sends more than two requests. The count is now for each page.
+Counting for each descriptor also killed 7 of 80 concurrent programs, as a model that tested the fix found: the failed read-ahead of one process spares the others theirs. The refusals now belong to the file, and once it has cached pages, all such reads are served. None of 80 was killed then.
 
 **Tests.** `test_mount_pid_namespace.py`.
 
 **Cost.** A program that repeats `sendfile` after `EINVAL` without reading gets the content, and the file then has the rare wrong answers of a mapped one.
 
-**Remains.** With `MADV_RANDOM` there is no read-ahead, so the first fault sends only the two requests of a `sendfile` (`random_mapping_from_another_pid_namespace_is_readable`).
+**Remains.** A first fault that has waited for another thread's refused read sends only one of its own. Serving every read would end that, but expose each `sendfile` to the wrong answers of mapped files. With `MADV_RANDOM` there is no read-ahead, so the first fault sends only the two requests of a `sendfile` (`random_mapping_from_another_pid_namespace_is_readable`).

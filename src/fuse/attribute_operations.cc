@@ -239,13 +239,14 @@ bool FileSystem::WaitForDelegation(uint64_t file_id, absl::FunctionRef<bool()> m
 }
 
 // The kernel takes the offset of an append only once, so only the program can repeat the call.
-void FileSystem::RequestWriteRetry(fuse_req_t request, fuse_ino_t inode, absl::Status error) {
-  tasks_.StartLongTask([this, request, error = std::move(error), file_id = nodes_.GetFileId(inode),
+void FileSystem::RequestWriteRetry(fuse_req_t request, fuse_ino_t inode) {
+  tasks_.StartLongTask([this, request, file_id = nodes_.GetFileId(inode),
                         locked_request = sizes_.BeginLockedRequest(inode)] {
     if (WaitForDelegation(file_id, [&] { return sizes_.NeedsExtension(file_id); })) {
       fuse_reply_err(request, EINTR);
     } else {
-      ReplyWithError(request, error);
+      ReplyWithError(request, WithReason(absl::AbortedError("the kernel has no exact size"),
+                                         ErrorReason::kFileChanged));
     }
   });
 }

@@ -226,7 +226,7 @@ absl::Status FileSystem::ReadFile(fuse_req_t request, fuse_ino_t inode, size_t s
     descriptor.file->has_new_pages = true;
     descriptor.file->page_reads.RecordRead(offset, size);
   } else {
-    descriptor.page_read_refusals.RecordDirectRead(offset);
+    descriptor.file->page_read_refusals.RecordDirectRead(file->fh, offset);
     RETURN_IF_ERROR(
         descriptor.position_guard.CheckTransfer(fuse_req_ctx(request)->pid, file->flags, offset));
   }
@@ -359,14 +359,16 @@ bool FileSystem::VerifyMapping(Descriptor& descriptor, const PendingPageReads::R
   // A call's read-ahead is decided before its last request, and thus before the call returns.
   const BlockingLock lock(descriptor.inspection_mutex);
   const bool was_mapped = descriptor.is_mapped;
-  if (!was_mapped) {
-    const std::optional<bool> is_mapping = IsReadingMapping(read.thread_id, descriptor.identity);
-    if (!(is_mapping ? *is_mapping
-                     : descriptor.page_read_refusals.AdmitPageRead(read.offset, read.length))) {
-      return false;
-    }
-  }
   SharedFile& file = *descriptor.file;
+  if (!was_mapped) {
+    std::optional<bool> is_mapping = IsReadingMapping(read.thread_id, descriptor.identity);
+    // Once the file has cached pages, a refusal would not keep them from sendfile().
+    if (!is_mapping) {
+      is_mapping = file.has_cached_pages ||
+                   file.page_read_refusals.AdmitPageRead(read.handle_id, read.offset, read.length);
+    }
+    if (!*is_mapping) return false;
+  }
   descriptor.is_mapped = file.has_cached_pages = true;
   const bool may_have_buffered_writes = file.write_through.RecordPageRead();
   if (was_mapped && !may_have_buffered_writes) return true;
@@ -401,9 +403,7 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
                              (call->flags & kNoAppendFlag) == 0;
       return is_append ? WritePlacement() : WritePlacement{.offset = offset};
     }
-    return WithReason(absl::AbortedError(absl::StrFormat(
-                          "an append began while the size was unknown: offset=%d", offset)),
-                      ErrorReason::kFileChanged);
+    return absl::AbortedError("an append began while the size was unknown");
   }
   const bool may_be_size = match != SizeMatch::kNone && match != SizeMatch::kUnlikely;
   if ((open_flags & O_APPEND) != 0) {
@@ -416,19 +416,14 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
         absl::StrFormat("a write with O_APPEND is not at the end of the file: offset=%d", offset));
   }
   bool may_be_append = may_be_size;
-  // Another client, or a write under another name, has added data at this offset.
-  const bool has_data = may_be_size && offset < sizes_.GetExactSize(descriptor.file->file_id);
+  // Another client, or a write under another name, has extended the file beyond this offset.
+  const bool may_have_data = may_be_size && offset < sizes_.GetExactSize(descriptor.file->file_id);
   // In these cases `expects_no_data` would refuse ordinary writes too.
-  if (has_data || match == SizeMatch::kOutdated) {
+  if (may_have_data || match == SizeMatch::kOutdated) {
     const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
     may_be_append = !call || (call->flags & RWF_APPEND) != 0;
   }
-  if (has_data && may_be_append) {
-    return WithReason(absl::AbortedError(absl::StrFormat(
-                          "a write may have taken its offset from an old size: offset=%d", offset)),
-                      ErrorReason::kFileChanged);
-  }
-  return WritePlacement{offset, {.expects_no_data = may_be_append}};
+  return WritePlacement{offset, {.expects_no_data = may_be_append}, may_have_data && may_be_append};
 }
 
 absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const char* /*data*/,
@@ -455,7 +450,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     const absl::StatusOr<WritePlacement> result =
         GetWritePlacement(descriptor, thread_id, file->flags, offset, match);
     if (absl::IsAborted(result.status())) {
-      RequestWriteRetry(request, inode, result.status());
+      RequestWriteRetry(request, inode);
       return absl::OkStatus();
     }
     ASSIGN_OR_RETURN(const WritePlacement placement, result);
@@ -467,8 +462,17 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
       descriptor.may_be_closed = !HasDescriptor(thread_id, descriptor.identity);
       is_synchronous |= descriptor.may_be_closed;
     }
-    RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
-                                 placement.options, std::move(payload)));
+    if (!placement.may_have_data) {
+      RETURN_IF_ERROR(writes.Write(descriptor.initial_failure_count, placement.offset,
+                                   placement.options, std::move(payload)));
+    } else {
+      ASSIGN_OR_RETURN(const bool is_written, writes.TryFillHole(descriptor.initial_failure_count,
+                                                                 offset, std::move(payload)));
+      if (!is_written) {
+        RequestWriteRetry(request, inode);
+        return absl::OkStatus();
+      }
+    }
   }
   if (is_synchronous) {
     RETURN_IF_ERROR(FlushWrites(descriptor));

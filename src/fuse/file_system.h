@@ -16,7 +16,6 @@
 #include "fuse/handle_table.h"
 #include "fuse/kernel/kernel_pages.h"
 #include "fuse/kernel/outage_check.h"
-#include "fuse/kernel/page_read_refusals.h"
 #include "fuse/kernel/pending_page_reads.h"
 #include "fuse/kernel/position_guard.h"
 #include "fuse/kernel/recent_lookups.h"
@@ -162,7 +161,6 @@ class FileSystem {
     PositionGuard position_guard{identity};
     // Set by the first read for a memory mapping, which keeps the descriptor open.
     std::atomic<bool> is_mapped = false;
-    PageReadRefusals page_read_refusals{};
     // Set once the descriptor has had O_APPEND, which fcntl() can add.
     std::atomic<bool> is_appender = false;
     // Set before the first lock request through the descriptor.
@@ -230,8 +228,8 @@ class FileSystem {
   void BlockAppends(fuse_ino_t inode, std::function<void()> send_reply);
 
   // Answers a write that may have taken its offset from a wrong size, and has had no effect. The
-  // reply is EINTR once the kernel has the exact size, or `error` if it does not get that.
-  void RequestWriteRetry(fuse_req_t request, fuse_ino_t inode, absl::Status error);
+  // reply is EINTR once the kernel has the exact size, or ESTALE if it does not get that.
+  void RequestWriteRetry(fuse_req_t request, fuse_ino_t inode);
 
   // Calls SynchronizeSize(). With `blocks_appends`, calls BlockAppends() if an expiry has begun
   // before or during that.
@@ -250,6 +248,8 @@ class FileSystem {
   struct WritePlacement {
     std::optional<uint64_t> offset;
     WriteAtOptions options;
+    // Set if `options` refuse the write unless its range is a hole.
+    bool may_have_data = false;
   };
   // Returns Aborted if the write needs RequestWriteRetry().
   absl::StatusOr<WritePlacement> GetWritePlacement(const Descriptor& descriptor, pid_t thread_id,

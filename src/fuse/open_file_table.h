@@ -16,6 +16,7 @@
 #include "fuse/background_tasks.h"
 #include "fuse/kernel/kernel_pages.h"
 #include "fuse/kernel/kernel_sizes.h"
+#include "fuse/kernel/page_read_refusals.h"
 #include "fuse/kernel/page_read_watches.h"
 #include "fuse/kernel/truncation_guard.h"
 #include "fuse/lock_waiters.h"
@@ -45,6 +46,7 @@ struct SharedFile {
   LockWaiters lock_waiters{locks};
   TruncationGuard truncations;
   PageReadWatches page_reads;
+  PageReadRefusals page_read_refusals;
   // The recalls that no task has answered yet.
   std::atomic<uint64_t> recall_count = 0;
   // Set by the first writable descriptor.

@@ -71,6 +71,24 @@ absl::Status WriteQueue::Write(uint64_t failure_count, std::optional<uint64_t> o
   return GetFailureSince(failure_count);
 }
 
+absl::StatusOr<bool> WriteQueue::TryFillHole(uint64_t failure_count, uint64_t offset,
+                                             Buffer bytes) {
+  const BlockingLock lock(mutex_);
+  DrainLocked();
+  RETURN_IF_ERROR(GetFailureSince(failure_count));
+  absl::Status status = AddWrite(offset, {.expects_no_data = true}, std::move(bytes),
+                                 /*is_mapped=*/write_through_.IsEnabled());
+  if (status.ok()) status = CompleteRuns([](const Run& /*run*/) { return true; });
+  if (GetReason(status) == ErrorReason::kFileChanged) {
+    runs_.clear();
+    ReportCompletion();
+    return false;
+  }
+  RecordResult(status);
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
 absl::Status WriteQueue::Flush(uint64_t failure_count) {
   const BlockingLock lock(mutex_);
   DrainLocked();

@@ -50,6 +50,10 @@ class WriteQueue {
   absl::Status Write(uint64_t failure_count, std::optional<uint64_t> offset, WriteAtOptions options,
                      Buffer bytes);
 
+  // Completes the pending writes, and then commits `bytes` with `expects_no_data`. Returns false,
+  // and records no failure, if that refuses them.
+  absl::StatusOr<bool> TryFillHole(uint64_t failure_count, uint64_t offset, Buffer bytes);
+
   // Returns OK if every write since the descriptor was opened is acknowledged.
   absl::Status Flush(uint64_t failure_count);
 

@@ -214,6 +214,7 @@ def test_mounts_that_move_each_others_directories_stay_current(mount, other_moun
     assert all((mount / "new" / name).is_dir() for name in "abcdef")
 
 
+@pytest.mark.root
 @pytest.mark.parametrize("destination", ["tree/new", "outside"])
 @pytest.mark.parametrize("delay_ms", [600, 2500])
 def test_late_probe_shows_no_old_parent(shared_cluster, directory, mount, tmp_path, delay_ms,

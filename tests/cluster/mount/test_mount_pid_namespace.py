@@ -4,6 +4,7 @@ import errno
 import os
 import shutil
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -45,8 +46,12 @@ def test_mapping_is_readable(isolated_mount, size, offset, advice):
                        advice) == content[offset:]
 
 
-def test_program_runs(isolated_mount):
-    assert run_program(shutil.copy("/bin/echo", isolated_mount), "text") == b"text\n"
+def test_concurrent_programs_run(isolated_mount):
+    """The failed read-ahead of one process spares the others theirs."""
+    path = shutil.copy("/bin/bash", isolated_mount)
+    with ThreadPoolExecutor(20) as executor:
+        outputs = executor.map(lambda _: run_program(path, "-c", "echo text"), range(100))
+        assert set(outputs) == {b"text\n"}
 
 
 @pytest.mark.parametrize("size", [7, MIB])

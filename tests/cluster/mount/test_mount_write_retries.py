@@ -1,6 +1,7 @@
 """A write whose offset may come from a wrong size gets EINTR, after which Python repeats it."""
 
 import contextlib
+import ctypes
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -92,3 +93,19 @@ def test_writes_under_two_names_succeed(shared_cluster, directory, mount, tmp_pa
             content = path.read_bytes()
             assert 0 not in content
             assert len(content) == 4000 if flags else 2000 <= len(content) <= 4000
+
+
+def test_writes_into_a_hole_need_no_retry(shared_cluster, directory, mount, tmp_path):
+    """Another mount writes the second half. The C function does not repeat a call after EINTR."""
+    block, block_count = b"a" * 4096, 500
+    write = ctypes.CDLL(None).write
+    client = create_client(shared_cluster, has_ptrace_permission=False)
+    with (run_mount(client, tmp_path / "writer", "--path", directory) as writer,
+          ThreadPoolExecutor(1) as executor):
+        for name in "abcd":
+            with (open_descriptor(writer / name, os.O_WRONLY | os.O_CREAT) as first,
+                  open_descriptor(mount / name, os.O_WRONLY | os.O_SYNC) as second):
+                result = executor.submit(os.pwrite, second, block, block_count * len(block))
+                counts = {write(first, block, len(block)) for _ in range(block_count)}
+                assert counts == {result.result()} == {len(block)}
+            assert (mount / name).read_bytes() == block * (block_count + 1)
