@@ -13,3 +13,6 @@ still ran after 120 s (`writer_stays_on_slow_link.py`).
 
 **Also.** The new requests changed the schedule of `UniformlySlowDisksCauseLittleRetransmission`, in which the writer's own check then sent 8 MiB of echoes to a replica that was only five times
 slower than the others. That check now ends once a larger payload narrows the lag.
+It also no longer waits for the slow echo: after 1.4 s it asks that server for its load. That covers a path that is slow only for this client, and a cluster in which the leader's witnesses are slow too (`ClientPathTest`).
+
+`BusyDiskTest.StreamAddsNoChainWhileServersAreCongested` needs its streams to outlast a write, which they did for only 6 of 8 seeds, because some have two chains. They are now twice as long, and the assertions are unchanged.

@@ -66,7 +66,8 @@ TEST_F(BusyDiskTest, SuspendedClientsDelayAnotherOnlyBriefly) {
 }
 
 TEST_F(BusyDiskTest, StreamAddsNoChainWhileServersAreCongested) {
-  data_ = Buffer::AllocateZeroed(64 * kMiB);
+  // The streams must outlast the write, also those that have a second chain and so twice its share.
+  data_ = Buffer::AllocateZeroed(128 * kMiB);
   StartStreams(8);
   world_.RunFor(1s);
   ASSERT_OK(RunTask(core_.WriteFile({.path = "/file"}, Buffer::AllocateZeroed(40 * kMiB))));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
 #include "protocol/chunkserver_methods.h"
 
@@ -18,76 +17,82 @@ constexpr uint64_t kMaxPayloadBytes = 4 * kMiB;
 constexpr int kPayloadGrowthFactor = 4;
 constexpr int kLagFactor = 4;
 
-// A slow link takes this multiple of the others' time, and carries this fraction of its bandwidth.
+// A slow link takes this multiple of the others' time.
 constexpr int kSlownessFactor = 8;
-// Distance alone adds less than this.
-constexpr Duration kMinSlowEchoTime = 1s;
+// Neither the distance nor two consecutive retransmissions add this much.
+constexpr Duration kMinSlowEchoTime = 1400ms;
 
-struct Echo {
-  DiskId disk_id = 0;
-  Duration duration{};
-  TimePoint end_time;
-  proto::EchoPayloadResponse reply;
+struct EchoRound {
+  int slowest_index = 0;
+  // A lower bound if `is_slow`.
+  double lag_ratio = 0;
+  bool is_slow = false;
 };
 
-Task<absl::StatusOr<Echo>> MeasureEcho(ClientContext& context, proto::ReplicaLocation replica,
-                                       Buffer payload) {
-  const TimePoint start_time = context.runtime.GetTime();
-  CallOptions options = {.deadline = start_time + kEchoTimeout,
+Task<absl::Status> SendEcho(ClientContext& context, Address address, Buffer payload) {
+  CallOptions options = {.deadline = context.runtime.GetTime() + kEchoTimeout,
                          .lane = kEchoLane,
                          .payload = std::move(payload),
                          .silence_timeout = kDefaultSilenceTimeout};
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context.rpc.Call(kEchoPayloadMethod,
-                                                                  replica.address(), {}, options));
-  const TimePoint end_time = context.runtime.GetTime();
-  co_return Echo{replica.disk_id(), end_time - start_time, end_time, reply.header};
+  co_return (co_await context.rpc.Call(kEchoPayloadMethod, std::move(address), {}, options))
+      .status();
 }
 
-// Returns the echoes, the slowest first, or none after an error. `replicas` must outlive the task.
-Task<std::vector<Echo>> MeasureEchoes(ClientContext& context, const ReplicaLocations& replicas,
-                                      uint64_t payload_bytes) {
+// Does not wait for an echo that is slow. Fails if one of the others does. `replicas` must outlive
+// the task.
+Task<absl::StatusOr<EchoRound>> MeasureEchoes(ClientContext& context,
+                                              const ReplicaLocations& replicas,
+                                              uint64_t payload_bytes) {
+  const TimePoint start_time = context.runtime.GetTime();
   const Buffer payload = Buffer::AllocateZeroed(payload_bytes);
-  std::vector<Task<absl::StatusOr<Echo>>> calls;
-  for (const proto::ReplicaLocation& replica : replicas) {
-    calls.push_back(MeasureEcho(context, replica, payload));
+  AttemptSet<absl::Status> echoes(context.runtime);
+  for (int index = 0; index < replicas.size(); ++index)
+    echoes.StartAttempt(index, SendEcho(context, replicas[index].address(), payload));
+  while (echoes.GetPendingCount() > 1) {
+    const auto echo = co_await echoes.WaitForCompletion(kNoDeadline);
+    if (echo) CO_RETURN_IF_ERROR(echo->result);
   }
-  std::vector<Echo> echoes;
-  for (absl::StatusOr<Echo>& echo : co_await WaitForAll(context.runtime, std::move(calls))) {
-    if (!echo.ok()) co_return std::vector<Echo>();
-    echoes.push_back(*std::move(echo));
-  }
-  std::ranges::sort(echoes, std::greater(), &Echo::duration);
-  co_return echoes;
+  const Duration reference_duration = context.runtime.GetTime() - start_time + 1ns;
+  EchoRound round;
+  while (!echoes.IsPending(round.slowest_index)) ++round.slowest_index;
+  const auto last_echo = co_await echoes.WaitForCompletion(
+      start_time + std::max(kMinSlowEchoTime, kSlownessFactor * reference_duration));
+  if (last_echo) CO_RETURN_IF_ERROR(last_echo->result);
+  round.lag_ratio =
+      ToSeconds(context.runtime.GetTime() - start_time) / ToSeconds(reference_duration);
+  round.is_slow = !last_echo;
+  co_return round;
 }
 
-bool IsLinkBusy(const Echo& earlier, const Echo& later) {
-  return static_cast<double>(later.reply.client_bytes() - earlier.reply.client_bytes()) >=
-         static_cast<double>(later.reply.bandwidth()) *
-             ToSeconds(later.end_time - earlier.end_time) / kSlownessFactor;
+// False unless the server reports that its load does not explain a delay.
+Task<bool> IsServerIdle(ClientContext& context, Address address) {
+  proto::ProbeLinkRequest request;
+  request.set_reports_load(true);
+  const auto reply = co_await context.rpc.Call(
+      kProbeLinkMethod, std::move(address), std::move(request),
+      {.deadline = context.runtime.GetTime() + kEchoTimeout, .lane = kControlLane});
+  co_return reply.ok() && !reply->header.is_busy();
 }
 
 }  // namespace
 
 Task<std::optional<DiskId>> FindSlowLink(ClientContext& context, ReplicaLocations replicas) {
-  std::optional<Echo> previous;
-  double previous_ratio = 0;
-  bool was_slow = false;
-  for (uint64_t payload_bytes = kMinPayloadBytes; payload_bytes <= kMaxPayloadBytes;) {
-    const std::vector<Echo> echoes = co_await MeasureEchoes(context, replicas, payload_bytes);
-    if (echoes.empty() || echoes[0].duration < kLagFactor * echoes[1].duration) break;
-    const Echo& slowest = echoes[0];
+  std::optional<EchoRound> previous;
+  for (uint64_t payload_bytes = kMinPayloadBytes; payload_bytes <= kMaxPayloadBytes;
+       payload_bytes *= kPayloadGrowthFactor) {
+    const absl::StatusOr<EchoRound> round =
+        co_await MeasureEchoes(context, replicas, payload_bytes);
+    if (!round.ok() || round->lag_ratio < kLagFactor) break;
+    if (previous && previous->slowest_index != round->slowest_index) break;
+    const proto::ReplicaLocation& slowest = replicas[round->slowest_index];
+    if (round->is_slow) {
+      if (co_await IsServerIdle(context, slowest.address())) co_return slowest.disk_id();
+      break;
+    }
     // A larger payload raises the ratio only while the round trip hides the rates.
-    const double ratio = ToSeconds(slowest.duration) / ToSeconds(echoes[1].duration + 1ns);
-    if (ratio < std::min<double>(std::exchange(previous_ratio, ratio), kSlownessFactor)) break;
-    const bool is_slow =
-        slowest.duration >= std::max(kMinSlowEchoTime, kSlownessFactor * echoes[1].duration);
-    if (previous && previous->disk_id != slowest.disk_id) break;
-    if (previous && is_slow && IsLinkBusy(*previous, slowest)) break;
-    // One slow echo may have waited for a retransmission.
-    if (is_slow && was_slow) co_return slowest.disk_id;
-    if (!is_slow) payload_bytes *= kPayloadGrowthFactor;
-    previous = slowest;
-    was_slow = is_slow;
+    if (previous && round->lag_ratio < std::min<double>(previous->lag_ratio, kSlownessFactor))
+      break;
+    previous = *round;
   }
   co_return std::nullopt;
 }

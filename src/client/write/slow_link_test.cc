@@ -109,6 +109,28 @@ INSTANTIATE_TEST_SUITE_P(, DegradedLinkTest,
                          testing::Combine(testing::Range<size_t>(0, kReplicaCount),
                                           testing::Bool()));
 
+// All links are far below their configured bandwidth, so the leader's measurements have no result.
+class ClientPathTest : public ClientCoreTest, public testing::WithParamInterface<size_t> {
+ protected:
+  ClientPathTest() : ClientCoreTest(MakeOptions(256 * kMiB)) {}
+};
+
+TEST_P(ClientPathTest, WriterDoesNotWaitForTheEchoOfASlowPath) {
+  for (ServerNode& node : cluster_.GetNodes())
+    node.host->GetInterface().egress.bytes_per_second = 10'000'000;
+  WriteRandomFile("/first", 100);
+  const std::string name = LocateExtents("/first").at(0).replicas.at(GetParam()).server_name;
+  world_.GetHost(name).GetInterface().max_packet_bytes = 1400;
+  const TimePoint start_time = world_.GetTime();
+
+  const Buffer data = WriteRandomFile("/file", 2 * kMiB);
+
+  EXPECT_LT(GetSecondsSince(start_time), 5);
+  ExpectContent("/file", data.GetView());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ClientPathTest, testing::Range<size_t>(0, kReplicaCount));
+
 class UnavoidableLinkTest : public DegradedLinkTest {
  protected:
   UnavoidableLinkTest() : DegradedLinkTest(/*rack_count=*/3) {}
