@@ -429,6 +429,9 @@ std::vector<std::string> ListStatusWarnings(const proto::ClusterStatus& status) 
                                        FormatCount(count, absl::StrCat(state, " chunkserver")),
                                        FormatServerNames(status, state)));
   }
+  if (const std::string names = FormatServerNames(status, kRestartingState); !names.empty()) {
+    warnings.push_back("Chunkservers that keep restarting: " + names + ". Check their logs.");
+  }
   if (const std::string names = FormatServerNames(status, kSlowState); !names.empty()) {
     warnings.push_back("Chunkservers with a slow or blocked link: " + names +
                        ". Check their network, firewall and MTU.");

@@ -14,6 +14,8 @@ namespace rackfs {
 inline constexpr const char* kSnapshotFailureState = "snapshot_failed";
 // The state of a Fault that names a chunkserver with a slow or blocked link, or a slow disk.
 inline constexpr const char* kSlowState = "slow";
+// The state of a Fault that names a live chunkserver which keeps restarting.
+inline constexpr const char* kRestartingState = "restarting";
 
 // Returns how many of its three racks the worst counted chunk lacks.
 uint32_t CountKnownMissingRacks(const proto::ClusterStatus::Chunks& chunks);

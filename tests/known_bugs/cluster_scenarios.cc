@@ -95,27 +95,6 @@ TEST_F(ClusterScenario, ReadersBesideASlowCacheServer) {
   RecordProperty("max_wait_seconds", absl::StrCat(measure_max_wait()));
 }
 
-using ZoneScenario = ControlTest;
-
-TEST_F(ZoneScenario, ReplacedZoneReturnsServerByServer) {
-  options_.rack_count = 9;
-  options_.chunkservers_per_rack = 1;
-  options_.zone_count = 3;
-  options_.master.control.zone_timeout = 3min;
-  StartCluster(24);
-  Nodes nodes = SelectNodes();
-  std::erase_if(nodes, [](const ServerNode* node) { return node->zone != "zone2"; });
-  const size_t initial_count = ListReplicas({nodes.front()}).size();
-  CutPower(nodes);
-  GetWorld().RunFor(options_.master.control.zone_timeout);
-  ASSERT_TRUE(WaitForRepair(3));
-
-  StartNodes({nodes.front()});
-  GetWorld().RunFor(1min);
-  RecordProperty("copied_count",
-                 absl::StrCat(ListReplicas({nodes.front()}).size() - initial_count));
-}
-
 class RefusedPublicationScenario : public ClusterScenario {
  protected:
   // Returns a writer whose 1,000 bytes were refused as the replacement of 1,000 others.

@@ -109,13 +109,6 @@ def test_full_cluster_replaces_a_sparse_cold_stripe(measure_scenario):
     check_promise(freed_count == 6, f"the purge of 6 members freed {freed_count}")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_first_server_of_a_returning_zone_receives_no_copies(measure_scenario):
-    """ZoneIsReplacedAfterItsTimeout is the same with a zone that returns at once."""
-    copied_count = measure_scenario("ReplacedZoneReturnsServerByServer", "copied_count")
-    check_promise(copied_count == 0, f"the server received {copied_count} chunks")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_recovery_keeps_its_suffix_after_20_later_leaders(measure_scenario):
     """Not strict, because the survivor may have stored its commit index in another schedule."""

@@ -151,6 +151,9 @@ void ListFaults(const LeaderContext& context, const ServerMonitor& monitor,
       if (!faulty_paths.insert(servers.GetDisk(disk).path).second) continue;
       add_fault(servers.GetDisk(disk).path, GetDiskStateName(servers.GetDisk(disk), view));
     }
+    // Once it is drained as unreliable, its disks are listed instead.
+    if (faulty_paths.empty() && monitor.IsRestartingRepeatedly(index))
+      add_fault("", kRestartingState);
     // A disk that has never loaded has no record.
     const auto heartbeat = context.liveness.GetHeartbeat(index);
     if (heartbeat == nullptr) continue;

@@ -39,6 +39,21 @@ TEST_F(RepeatedFaultTest, ServerThatIsDrainedAsUnreliableIsAFault) {
   EXPECT_TRUE(WaitForStatus([](const auto& later) { return later.faults().empty(); }, 10min));
 }
 
+TEST_F(RepeatedFaultTest, ServerInACrashLoopIsAFaultBetweenItsCrashes) {
+  options_.master.control.dead_timeout = 5min;
+  StartCluster(8);
+  RunOutages(SelectNodes("chunkserver0-0"), 2, 1s, 5s);
+  EXPECT_EQ(FetchStatus().faults_size(), 0);
+
+  RunOutages(SelectNodes("chunkserver0-0"), 1, 1s, 5s);
+
+  const proto::ClusterStatus status = FetchStatus();
+  ASSERT_EQ(status.faults_size(), 1);
+  EXPECT_EQ(status.faults(0).server(), "chunkserver0-0");
+  EXPECT_EQ(status.faults(0).state(), "restarting");
+  EXPECT_TRUE(WaitForStatus([](const auto& later) { return later.faults().empty(); }, 5min));
+}
+
 TEST_F(RepeatedFaultTest, RackThatIsUpMostOfTheTimeIsDrained) {
   StartCluster(8);
   const Nodes nodes = SelectNodes("chunkserver0-");

@@ -118,6 +118,23 @@ TEST_F(ZoneTest, ZoneIsReplacedAfterItsTimeout) {
   EXPECT_EQ(FetchStatus().chunks().surplus(), 0);
 }
 
+TEST_F(ZoneTest, FirstServerOfAReturningZoneReceivesCopiesOnlyIfTheOthersStayAway) {
+  options_.master.control.mass_silence_hold = 90s;
+  StartCluster(kChunkCount);
+  const Nodes first_node = {SelectZone(2).front()};
+  const size_t initial_count = ListReplicas(first_node).size();
+  CutPower(SelectZone(2));
+  GetWorld().RunFor(options_.master.control.zone_timeout);
+  ASSERT_TRUE(WaitForRepair(3));
+
+  StartNodes(first_node);
+  GetWorld().RunFor(1min);
+
+  EXPECT_EQ(ListReplicas(first_node).size(), initial_count);
+  EXPECT_TRUE(WaitForStatus([](const auto& status) { return status.is_spread_over_zones(); }));
+  EXPECT_EQ(ListReplicas(first_node).size(), kChunkCount);
+}
+
 TEST_F(ZoneTest, ChunksAreSpreadOverAZoneThatReturnsWithEmptyDisks) {
   StartCluster(kChunkCount);
   CutPower(SelectZone(2));

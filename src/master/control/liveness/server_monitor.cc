@@ -270,6 +270,10 @@ bool ServerMonitor::AcceptHeartbeat(ServerIndex server_index) {
     // The heartbeats of a clone can hide those of the registered boot.
     return has_previous && !record.is_dead && registrar_.IsClone(*heartbeat);
   }
+  if (previous != nullptr && !has_previous && !IsInMaintenance(record)) {
+    auto& restart_times = servers_[server_index].restart_times;
+    *std::shift_left(restart_times.begin(), restart_times.end(), 1) = context_.GetTime();
+  }
   if (has_previous && previous != heartbeat) {
     for (size_t index = 0; index < traffic_bytes_.size(); ++index) {
       traffic_bytes_[index] +=

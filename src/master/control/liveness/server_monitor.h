@@ -55,6 +55,12 @@ class ServerMonitor {
     return server_index < servers_.size() && servers_[server_index].is_live;
   }
   bool IsInMaintenance(const ServerRecord& server) const;
+  // True if the server has restarted three times within a dead timeout, outside maintenance.
+  bool IsRestartingRepeatedly(ServerIndex server_index) const {
+    return server_index < servers_.size() &&
+           servers_[server_index].restart_times.front() >
+               context_.GetTime() - context_.settings.dead_timeout;
+  }
   // True if DiskView::is_slow is set, and was not at `time`.
   bool HasBecomeSlow(DiskIndex disk_index, TimePoint time) const {
     return disk_index < disk_times_.size() && disk_times_[disk_index].slow_since > time;
@@ -81,6 +87,8 @@ class ServerMonitor {
     std::optional<TimePoint> replaced_refresh_time;
     Duration replaced_time{};
     TimePoint probe_time = TimePoint::min();
+    // The oldest first.
+    std::array<TimePoint, 3> restart_times = {TimePoint::min(), TimePoint::min(), TimePoint::min()};
   };
 
   struct DiskTimes {

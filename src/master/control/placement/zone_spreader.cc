@@ -25,6 +25,7 @@ Task<> ZoneSpreader::RequestMoves(size_t max_move_count) {
     const uint64_t zone_version = context_.GetCatalog().GetZoneVersion();
     const bool needs_move =
         context_.GetChunks().IsSlotUsed(slot) && NeedsMove(context_.GetChunks().GetChunkId(slot));
+    if (zone_version != zone_version_) zone_change_time_ = context_.GetTime();
     if (std::exchange(zone_version_, zone_version) != zone_version || needs_move) {
       spread_slot_count_ = 0;
       is_spread_complete_ = false;
@@ -68,12 +69,23 @@ DiskList ZoneSpreader::ListDisks(ChunkId chunk_id) const {
   return disks;
 }
 
+bool ZoneSpreader::AwaitsDeadReplica(ChunkId chunk_id, const CopySpread& spread) const {
+  if (context_.GetTime() >= zone_change_time_ + context_.settings.mass_silence_hold) return false;
+  return std::ranges::any_of(context_.GetChunks().GetReplicas(chunk_id), [&](Replica replica) {
+    const DiskView& view = context_.GetCatalog().GetDisk(replica.disk_index);
+    return replica.state == ReplicaState::kGood && view.condition == DiskCondition::kDead &&
+           !view.is_draining && !context_.GetServers().GetDisk(replica.disk_index).is_failed &&
+           RedundancyPolicy::AllowsCopy(spread, view.GetDomain(), /*requires_new_zone=*/true);
+  });
+}
+
 std::optional<ReplicaMove> ZoneSpreader::FindMove(ChunkId chunk_id) const {
   if (!context_.GetChunks().FindChunk(chunk_id)->is_sealed || !tracker_.IsChunkMovable(chunk_id))
     return std::nullopt;
   const DiskCatalog& catalog = context_.GetCatalog();
   DiskList disks = ListDisks(chunk_id);
   const CopySpread spread = catalog.GetSpread(disks);
+  if (AwaitsDeadReplica(chunk_id, spread)) return std::nullopt;
 
   // The source is the fullest disk whose zone has another replica.
   std::ranges::sort(disks, std::greater(),

@@ -26,6 +26,8 @@ class ZoneSpreader {
  private:
   bool NeedsMove(ChunkId chunk_id) const;
   DiskList ListDisks(ChunkId chunk_id) const;
+  // True if a dead server holds a replica in a zone that may still be returning.
+  bool AwaitsDeadReplica(ChunkId chunk_id, const CopySpread& spread) const;
   // Requires NeedsMove().
   std::optional<ReplicaMove> FindMove(ChunkId chunk_id) const;
 
@@ -37,6 +39,8 @@ class ZoneSpreader {
   // The consecutive slots without such a chunk that were scanned under `zone_version_`.
   size_t spread_slot_count_ = 0;
   uint64_t zone_version_ = 0;
+  // When the scan has found `zone_version_` to change.
+  TimePoint zone_change_time_;
   bool is_spread_complete_ = false;
 };
 
