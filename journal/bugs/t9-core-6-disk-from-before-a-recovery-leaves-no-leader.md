@@ -13,7 +13,10 @@ from before the recovery. No leader was elected until that disk was emptied and 
    no durable promise and no boot id, on which the [restart rule](../paxos-restart-rule.md) relies, and no model check covered it. It was dropped, because a wrong quorum
    loses commits, whereas formatting one disk ends this outage.
 
-**Fix (N30).** Requests say whether the sender's state has accepted its restore. Every member of such a group once had an empty disk, so a lower epoch proves an old one. That master moves its files to `superseded-EPOCH`, restarts within its process, and is an
+**Fix (N30).** Every member of a restored group once had an empty disk, so a lower epoch proves an old one. Once a server quorum has reported the stamps of that group, the master moves its files to `superseded-EPOCH`, restarts within its process, and is an
 empty master, which the restart rule and its model cover. A mistaken restore replaces nothing before its acceptance, and no file is deleted. Unlike the second attempt, this also helps four and six masters, which need that master for every commit.
+
+**Regression of the first version.** It trusted the sender's state to say that its restore was accepted. A model that tested the change let `accept-restore` fail after it had logged the epoch, and returned to the original disks. One disk of that attempt then emptied
+all serving masters, and two served the attempt's state. `test_disk_of_a_failed_acceptance_does_not_replace_the_state_of_the_group` covers that.
 
 **Test.** `test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery`, for four and five masters.

@@ -84,23 +84,24 @@ struct Master::Components {
                    return std::min<size_t>(state.GetClusterState().GetServers().GetServerCount(),
                                            max_count);
                  }}),
-        paxos(runtime, std::move(disk), rpc_server, master_client, state,
-              {.name = options.name,
-               .cluster_id = options.cluster_id,
-               .initial_members = options.initial_members,
-               .settings = options.settings.paxos,
-               .host_bandwidth = options.bandwidth.host_bandwidth,
-               .max_retained_log_bytes = options.memory_bytes / kRetainedLogMemoryDivisor,
-               .rack = options.rack,
-               .can_hold_second_state =
-                   [this, &options] {
-                     return !options.request_restart ||
-                            CanHoldSecondState(state, settings.GetMemoryLimits());
-                   },
-               .request_restart = options.request_restart,
-               .get_accepted_epoch = [this] { return state.GetClusterState().GetRestoreEpoch(); },
-               .recovered_state = options.recovered_state,
-               .may_lack_members = options.may_lack_members}),
+        paxos(
+            runtime, std::move(disk), rpc_server, master_client, state,
+            {.name = options.name,
+             .cluster_id = options.cluster_id,
+             .initial_members = options.initial_members,
+             .settings = options.settings.paxos,
+             .host_bandwidth = options.bandwidth.host_bandwidth,
+             .max_retained_log_bytes = options.memory_bytes / kRetainedLogMemoryDivisor,
+             .rack = options.rack,
+             .can_hold_second_state =
+                 [this, &options] {
+                   return !options.request_restart ||
+                          CanHoldSecondState(state, settings.GetMemoryLimits());
+                 },
+             .request_restart = options.request_restart,
+             .get_superseding_epoch = [this] { return log.GetRestoreEvidence().superseding_epoch; },
+             .recovered_state = options.recovered_state,
+             .may_lack_members = options.may_lack_members}),
         log(runtime, paxos, state, liveness, settings.GetSettings().trash_lifetime),
         liveness(runtime, heartbeat_runtime, rpc_server, master_client, keys, log,
                  settings.GetSettings().control, options.name),

@@ -38,11 +38,8 @@ CoreDriver::CoreDriver(Runtime& runtime, RpcClient& rpc_client, LogStore& store,
 Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::ConsensusRequest request,
                                                                      TimePoint deadline) {
   NotifyChange();
-  absl::StatusOr<wire::ConsensusReply> result = core_.HandleRequest(request);
-  if (GetExpectedRestoreEpoch(result.status())) {
-    co_return RefuseOtherEpoch(request.envelope(), result.status());
-  }
-  CO_ASSIGN_OR_RETURN(wire::ConsensusReply reply, std::move(result));
+  RestartIfSuperseded(GetRestoreEpoch(Decode(request.ballot())));
+  CO_ASSIGN_OR_RETURN(wire::ConsensusReply reply, core_.HandleRequest(request));
   while (!core_.IsReplyReady(request, reply)) {
     if (core_.IsDiskFailing() || !co_await WaitForChange(deadline)) {
       co_return absl::UnavailableError(
@@ -53,37 +50,20 @@ Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::Conse
   co_return reply;
 }
 
-absl::Status CoreDriver::RefuseOtherEpoch(const wire::Envelope& envelope, absl::Status refusal) {
-  if (!options_.get_accepted_epoch) return refusal;
+// This master had an empty disk when it became a member of the sender's group, so a lower epoch
+// shows an old disk. The sender's state cannot show that its acceptance has succeeded.
+void CoreDriver::RestartIfSuperseded(uint64_t sender_epoch) {
   const Ballot ballot = core_.GetAcceptor().GetPromisedBallot();
-  // This master had an empty disk when it became a member of that group, so this is an old one.
-  if (envelope.is_restore_accepted() && envelope.restore_epoch() > GetRestoreEpoch(ballot) &&
-      options_.request_restart && !std::exchange(is_superseded_, true)) {
-    spdlog::error(
-        "this disk is from before an accepted restore; moving its state to superseded-{} and "
-        "joining the group: name={}",
-        GetRestoreEpoch(ballot), options_.name);
-    options_.request_restart(RecoveredState{.promised_ballot = ballot, .is_superseded = true});
-  }
-  if (core_.IsReplaying()) {
-    return absl::UnavailableError("master is replaying its log: name=" + options_.name);
-  }
-  return WithAcceptedEpoch(std::move(refusal), options_.get_accepted_epoch());
-}
-
-bool CoreDriver::IsRestoreAccepted() const {
-  const uint64_t epoch = GetRestoreEpoch(core_.GetAcceptor().GetPromisedBallot());
-  return epoch != 0 && options_.get_accepted_epoch && options_.get_accepted_epoch() == epoch;
-}
-
-void CoreDriver::HandleEpochRefusal(const std::string& name, const absl::Status& refusal) {
-  // A restore of a state from before this group's acceptance may be an attempt that the operator
-  // gave up before that. It supersedes this group only once it has been accepted.
-  if (IsRestoreAccepted() &&
-      GetAcceptedEpoch(refusal).value_or(UINT64_MAX) < options_.get_accepted_epoch()) {
+  if (sender_epoch <= GetRestoreEpoch(ballot) || core_.GetAcceptor().GetLog().GetLastIndex() == 0 ||
+      !options_.request_restart || sender_epoch != options_.get_superseding_epoch() ||
+      std::exchange(is_superseded_, true)) {
     return;
   }
-  core_.HandleEpochRefusal(name, GetExpectedRestoreEpoch(refusal).value_or(0));
+  spdlog::error(
+      "this disk is from before an accepted restore; moving its state to superseded-{} and joining "
+      "the group: name={}",
+      GetRestoreEpoch(ballot), options_.name);
+  options_.request_restart(RecoveredState{.promised_ballot = ballot, .is_superseded = true});
 }
 
 Duration CoreDriver::GetTickInterval() const {
@@ -96,7 +76,6 @@ wire::Envelope CoreDriver::MakeEnvelopeFor(const Member& recipient) const {
   wire::Envelope envelope = MakeEnvelope(options_.cluster_id);
   envelope.set_recipient_name(recipient.name);
   envelope.set_restore_epoch(GetRestoreEpoch(core_.GetAcceptor().GetPromisedBallot()));
-  envelope.set_is_restore_accepted(IsRestoreAccepted());
   return envelope;
 }
 
@@ -193,7 +172,7 @@ Task<> CoreDriver::SendRequest(OutgoingRequest outgoing) {
       std::exchange(reported_refusals_[name], status) != status) {
     spdlog::error("master refuses consensus requests: name={} cause={}", name, status.ToString());
   }
-  if (!status.ok()) HandleEpochRefusal(name, status);
+  if (!status.ok()) core_.HandleEpochRefusal(name, GetExpectedRestoreEpoch(status));
   core_.HandleReply(name, outgoing.tag, reply.ok() ? &*reply : nullptr);
   NotifyChange();
 }

@@ -43,10 +43,7 @@ class CoreDriver {
   absl::Status MakeNotLeaderError() const;
 
  private:
-  // Completes the core's `refusal` of a request from another restore epoch.
-  absl::Status RefuseOtherEpoch(const wire::Envelope& envelope, absl::Status refusal);
-  void HandleEpochRefusal(const std::string& name, const absl::Status& refusal);
-  bool IsRestoreAccepted() const;
+  void RestartIfSuperseded(uint64_t sender_epoch);
 
   Task<> RunTickLoop();
   Task<> RunSendLoop();

@@ -37,10 +37,9 @@ struct PaxosOptions {
   // owner must then destroy the node and the state machine, and start them again.
   std::function<bool()> can_hold_second_state = [] { return true; };
   paxos::RestartCallback request_restart;
-  // The last restore epoch that an operator has accepted, according to the state machine. If it is
-  // set, a master yields only to a restore that can follow its own, and one that an accepted
-  // restore has superseded calls `request_restart` to join it.
-  std::function<uint64_t()> get_accepted_epoch;
+  // The epoch of a later restore whose acceptance is proved, or zero. A master that such a group
+  // addresses as its member calls `request_restart` to join it.
+  std::function<uint64_t()> get_superseding_epoch = [] { return 0; };
   // The argument of the `request_restart` call that has caused this start.
   std::optional<paxos::RecoveredState> recovered_state;
   // `initial_members` come from a file, which can be from before a growth of the group. An empty

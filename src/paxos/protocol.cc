@@ -10,16 +10,8 @@ namespace rackfs::paxos {
 namespace {
 
 constexpr const char* kRestoreEpochKey = "rackfs/restore_epoch";
-constexpr const char* kAcceptedEpochKey = "rackfs/accepted_epoch";
 
 constexpr uint32_t kProtocolVersion = 1;
-
-std::optional<uint64_t> GetEpochPayload(const absl::Status& status, const char* key) {
-  const auto payload = status.GetPayload(key);
-  uint64_t epoch = 0;
-  if (!payload || !absl::SimpleAtoi(std::string(*payload), &epoch)) return std::nullopt;
-  return epoch;
-}
 
 }  // namespace
 
@@ -91,17 +83,10 @@ absl::Status ValidateRestoreEpoch(uint64_t expected_epoch, uint64_t actual_epoch
   return status;
 }
 
-std::optional<uint64_t> GetExpectedRestoreEpoch(const absl::Status& status) {
-  return GetEpochPayload(status, kRestoreEpochKey);
-}
-
-absl::Status WithAcceptedEpoch(absl::Status status, uint64_t accepted_epoch) {
-  status.SetPayload(kAcceptedEpochKey, absl::Cord(absl::StrCat(accepted_epoch)));
-  return status;
-}
-
-std::optional<uint64_t> GetAcceptedEpoch(const absl::Status& status) {
-  return GetEpochPayload(status, kAcceptedEpochKey);
+uint64_t GetExpectedRestoreEpoch(const absl::Status& status) {
+  const auto payload = status.GetPayload(kRestoreEpochKey);
+  uint64_t epoch = 0;
+  return payload && absl::SimpleAtoi(std::string(*payload), &epoch) ? epoch : 0;
 }
 
 }  // namespace rackfs::paxos

@@ -2,7 +2,6 @@
 
 #include <compare>
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "paxos/replicated_log.h"
@@ -60,12 +59,7 @@ absl::Status ValidateEnvelope(const wire::Envelope& envelope, const std::string&
 // Returns FailedPrecondition if the two restore epochs differ.
 absl::Status ValidateRestoreEpoch(uint64_t expected_epoch, uint64_t actual_epoch);
 
-// Returns the `expected_epoch` of an error of ValidateRestoreEpoch(), and otherwise nullopt.
-std::optional<uint64_t> GetExpectedRestoreEpoch(const absl::Status& status);
-
-// The PaxosOptions::get_accepted_epoch of the master that has returned such an error. Releases
-// before 0.5.0 omit it.
-absl::Status WithAcceptedEpoch(absl::Status status, uint64_t accepted_epoch);
-std::optional<uint64_t> GetAcceptedEpoch(const absl::Status& status);
+// Returns the `expected_epoch` of an error of ValidateRestoreEpoch(), and otherwise zero.
+uint64_t GetExpectedRestoreEpoch(const absl::Status& status);
 
 }  // namespace rackfs::paxos

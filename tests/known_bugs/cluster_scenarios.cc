@@ -48,6 +48,8 @@ TEST_F(UnchosenCommitTest, RecoveryAfterManyLaterLeaders) {
   for (const char* path : {"/first", "/acknowledged"}) {
     ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
   }
+  // The leader then has the entries on its own disk too, but not their commit index.
+  GetWorld().RunFor(50ms);
   survivor_ = cluster_->FindLeader();
   CutPower(SelectNodes("master"));
   for (int count = 0; count < 20; ++count) {

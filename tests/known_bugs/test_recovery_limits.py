@@ -162,24 +162,33 @@ def test_cluster_is_healthy_after_the_restore_of_expired_trash(cluster):
     check_promise(result.returncode == 0, result.stderr.decode())
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_master_of_an_unaccepted_restore_joins_the_accepted_group(cluster):
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluster):
     cluster.start_nodes(*TOPOLOGY)
-    master = cluster.get_nodes(role="master")[-1]
+    masters = cluster.get_nodes(role="master")
     cluster.run_command(*get_backup_command(cluster))
+
+    def seed_master(master, *options):
+        cluster.run_command("master-state", "restore", cluster.directory / "backup", *options,
+                            "--config", master.config_file)
+
     cluster.stop_nodes()
-    empty_disks([master])
-    cluster.run_command("master-state", "restore", cluster.directory / "backup", "--config",
-                        master.config_file, "--min-restore-epoch", int(time.time()) + 86400)
-    save_disks([master])
-    restore_backup(cluster)
-    kill_nodes(cluster, name=master.name)
-    roll_back_disks([master])
+    empty_disks(masters)
+    seed_master(masters[-1], "--min-restore-epoch", int(time.time()) + 86400)
+    save_disks(masters[-1:])
+    empty_disks(masters)
+    seed_master(masters[0])
+    assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
+    cluster.run_command("accept-restore")
+    cluster.run_command("mkdir", "/before")
+    kill_nodes(cluster, name=masters[-1].name)
+    roll_back_disks(masters[-1:])
 
     start_nodes_except(cluster)
+    time.sleep(3)
 
-    result = cluster.try_command("wait-healthy", "--timeout=10s")
-    check_promise(result.returncode == 0, result.stderr.decode())
+    result = cluster.try_command("mkdir", "/after", "--timeout=4s")
+    check_promise(result.returncode == 0, f"the accepted group refused a mkdir: {result.stderr}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)

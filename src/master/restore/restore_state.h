@@ -60,6 +60,8 @@ struct RestoreEvidence {
   // Set only by a leader, until it has logged or refuted the rollback.
   bool is_rollback_suspected = false;
   bool is_superseded = false;
+  // The restore epoch of a newer group whose stamps a server quorum has reported, or zero.
+  uint64_t superseding_epoch = 0;
 };
 
 RestoreState ComputeRestoreState(const LoggedRestoreStatus& logged,

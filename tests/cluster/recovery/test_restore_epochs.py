@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import wait_until
-from test_backup_data import TOPOLOGY, create_backup
+from test_backup_data import TOPOLOGY, create_backup, seed_masters
 from test_master_recovery import empty_data_directories
 from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 
@@ -39,30 +39,23 @@ def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(c
     assert (Path(faulty.data_directory) / "superseded-0/paxos/manifest").exists()
 
 
-def test_master_of_an_unaccepted_restore_does_not_stop_the_accepted_group(cluster):
+def test_disk_of_a_failed_acceptance_does_not_replace_the_state_of_the_group(cluster):
     cluster.start_nodes(*TOPOLOGY)
     masters = cluster.get_nodes(role="master")
     create_backup(cluster, "backup")
-
-    def seed_master(master, *options):
-        empty_data_directories(masters)
-        cluster.run_command("master-state", "restore", cluster.directory / "backup", *options,
-                            "--config", master.config_file)
-        start_nodes_except(cluster)
-
     cluster.stop_nodes()
-    seed_master(masters[-1], "--min-restore-epoch", int(time.time()) + 86400)
+    save_disks(masters)
+    seed_masters(cluster, "backup")
+    start_nodes_except(cluster)
     wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+    time.sleep(1)
+    kill_nodes(cluster, role="chunkserver")
+    assert cluster.try_command("accept-restore", "--timeout=4s").returncode != 0
     cluster.stop_nodes()
-    save_disks(masters[-1:])
-    seed_master(masters[0])
-    cluster.run_command("accept-restore")
-    cluster.run_command("mkdir", "/before")
-    kill_nodes(cluster, name=masters[-1].name)
-    roll_back_disks(masters[-1:])
+    roll_back_disks(masters[:-1])
 
     start_nodes_except(cluster)
-    time.sleep(3)
+    time.sleep(4)
 
-    cluster.run_command("mkdir", "/after")
-    assert not cluster.get_report("status")["freeze_reason"]
+    assert all(node.pid for node in cluster.get_nodes())
+    assert not [path for node in masters for path in Path(node.data_directory).glob("superseded*")]

@@ -113,7 +113,8 @@ TEST_F(UnchosenCommitTest, RecoveryKeepsAChosenSuffixAfterLaterLeaders) {
   for (const char* path : {"/first", "/acknowledged"}) {
     ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
   }
-  // The survivor has not stored its commit index yet.
+  // The leader then has the entries on its own disk too, but not their commit index.
+  GetWorld().RunFor(50ms);
   survivor_ = cluster_->FindLeader();
   CutPower(SelectNodes("master"));
   client_ = cluster_->StartClient("other-client");

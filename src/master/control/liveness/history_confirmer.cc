@@ -94,6 +94,17 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
                   newer_server->name());
   }
   evidence.is_superseded = newer_server != nullptr;
+  evidence.superseding_epoch = 0;
+  if (newer_server != nullptr) {
+    const uint64_t epoch = GetStampRestoreEpoch(*newer_server);
+    // An acceptance stays one, however long ago it was reported.
+    Reports all_reports = reports;
+    for (Report& report : all_reports) report.is_current = true;
+    const auto has_epoch = [&](const proto::Heartbeat& heartbeat) {
+      return GetStampRestoreEpoch(heartbeat) == epoch;
+    };
+    if (IsQuorum(all_reports, has_epoch)) evidence.superseding_epoch = epoch;
+  }
 
   // A confirmed peer has neither restarted nor been isolated since its quorum, which keeps the
   // restart of one master from stopping a cluster that has lost many chunkservers. The live ones
