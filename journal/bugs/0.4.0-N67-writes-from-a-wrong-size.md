@@ -22,6 +22,10 @@ A request that holds the inode's lock could also wait until its timeout for a fa
 **Wrong guess.** The first version took every offset below the size for data. A model that tested it had two mounts write the halves of a new file, and `stdio` and `io_submit` got `EINTR` in the hole, where `expects_no_data` had accepted them.
 Such a write is now committed synchronously with that condition, and gets `EINTR` only if it is refused. That costs a commit for each, until a probe has narrowed the sizes.
 
+**A regression that stored wrong content.** The same model sent `RWF_APPEND` of 3 MiB through `io_submit`. The kernel sends all parts at once, only the first was refused, and the others were stored: 6 of 153 writes. No release had it.
+A write that may be asynchronous by its descriptor is again buffered with `expects_no_data`, so that its parts fail together. Since Linux 6.13 any descriptor can be asynchronous, so a write that continues a refused one is
+refused too, until a probe has had the lock of the inode. The model's script then had no such write in 200.
+
 **Tests.** `test_mount_write_retries.py`.
 
 **Remains.** A program that does not repeat a write after `EINTR`, such as one that uses `stdio`, still sees an error (`append_needs_no_retry_after_a_mount_resumes`).

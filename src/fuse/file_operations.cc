@@ -393,8 +393,7 @@ void FileSystem::StartDisablingWriteThrough(std::weak_ptr<SharedFile> file) {
 // A request has the flags of the descriptor, but not RWF_APPEND and RWF_NOAPPEND. For an append the
 // kernel passes the size that it last saw, which another client may change.
 absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
-    const Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset,
-    SizeMatch match) {
+    Descriptor& descriptor, pid_t thread_id, int open_flags, uint64_t offset, SizeMatch match) {
   if (match == SizeMatch::kExtended) {
     // Any other append would leave the extended size as its position.
     if (const auto call = GetWriteCall(thread_id, descriptor.identity);
@@ -417,11 +416,13 @@ absl::StatusOr<FileSystem::WritePlacement> FileSystem::GetWritePlacement(
   }
   bool may_be_append = may_be_size;
   // Another client, or a write under another name, has extended the file beyond this offset.
-  const bool may_have_data = may_be_size && offset < sizes_.GetExactSize(descriptor.file->file_id);
+  bool may_have_data = may_be_size && offset < sizes_.GetExactSize(descriptor.file->file_id);
   // In these cases `expects_no_data` would refuse ordinary writes too.
   if (may_have_data || match == SizeMatch::kOutdated) {
     const std::optional<WriteCall> call = GetWriteCall(thread_id, descriptor.identity);
     may_be_append = !call || (call->flags & RWF_APPEND) != 0;
+    // The parts of an asynchronous write must succeed or fail together, in one run.
+    may_have_data &= call || !descriptor.position_guard.MayBeAsynchronous(open_flags);
   }
   return WritePlacement{offset, {.expects_no_data = may_be_append}, may_have_data && may_be_append};
 }
@@ -446,13 +447,16 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
   {
     const BlockingLock lock(descriptor.file->write_order_mutex);
     RETURN_IF_ERROR(CheckHistory(descriptor));
-    const SizeMatch match = sizes_.MatchSize(inode, offset, size);
-    const absl::StatusOr<WritePlacement> result =
-        GetWritePlacement(descriptor, thread_id, file->flags, offset, match);
-    if (absl::IsAborted(result.status())) {
+    const auto request_retry = [&] {
+      sizes_.RecordRefusedWrite(descriptor.file->file_id, inode, offset + size);
       RequestWriteRetry(request, inode);
       return absl::OkStatus();
-    }
+    };
+    const SizeMatch match = sizes_.MatchSize(inode, offset, size);
+    if (sizes_.IsAfterRefusedWrite(inode, offset)) return request_retry();
+    const absl::StatusOr<WritePlacement> result =
+        GetWritePlacement(descriptor, thread_id, file->flags, offset, match);
+    if (absl::IsAborted(result.status())) return request_retry();
     ASSIGN_OR_RETURN(const WritePlacement placement, result);
     PositionGuard& guard = descriptor.position_guard;
     RETURN_IF_ERROR(guard.CheckTransfer(thread_id, file->flags, placement.offset));
@@ -468,10 +472,7 @@ absl::Status FileSystem::WriteFile(fuse_req_t request, fuse_ino_t inode, const c
     } else {
       ASSIGN_OR_RETURN(const bool is_written, writes.TryFillHole(descriptor.initial_failure_count,
                                                                  offset, std::move(payload)));
-      if (!is_written) {
-        RequestWriteRetry(request, inode);
-        return absl::OkStatus();
-      }
+      if (!is_written) return request_retry();
     }
   }
   if (is_synchronous) {

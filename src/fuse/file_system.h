@@ -252,7 +252,7 @@ class FileSystem {
     bool may_have_data = false;
   };
   // Returns Aborted if the write needs RequestWriteRetry().
-  absl::StatusOr<WritePlacement> GetWritePlacement(const Descriptor& descriptor, pid_t thread_id,
+  absl::StatusOr<WritePlacement> GetWritePlacement(Descriptor& descriptor, pid_t thread_id,
                                                    int open_flags, uint64_t offset,
                                                    SizeMatch match);
 

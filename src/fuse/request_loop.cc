@@ -168,14 +168,14 @@ class RequestLoop {
 
   void AdmitRequest(Request request) {
     const fuse_in_header& header = request.GetHeader();
+    if (header.opcode == FUSE_INTERRUPT &&
+        FailKilledRead(reinterpret_cast<const fuse_interrupt_in*>(&header + 1)->unique)) {
+      return;
+    }
     RequestQueue& queue = queues_[admission_.has_writer(header.nodeid) ? 1 : 0];
     if ((queue.deferred_requests.empty() && CanStartOperation(queue)) ||
         admission_.is_exempt(static_cast<pid_t>(header.pid))) {
       ProcessRequest(queue, std::move(request));
-      return;
-    }
-    if (header.opcode == FUSE_INTERRUPT &&
-        FailKilledRead(reinterpret_cast<const fuse_interrupt_in*>(&header + 1)->unique)) {
       return;
     }
     if (deferred_bytes_ >= kMaxDeferredBytes && header.opcode == FUSE_WRITE) {

@@ -10,8 +10,8 @@ import pytest
 # The system call numbers of x86-64.
 IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT = range(206, 210)
 PWRITE_OPCODE = 1
-# aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset of struct iocb.
-REQUEST_FORMAT = "=16xH2xIQQq16x"
+# aio_rw_flags, aio_lio_opcode, aio_fildes, aio_buf, aio_nbytes and aio_offset of struct iocb.
+REQUEST_FORMAT = "=12xIH2xIQQq16x"
 # `res` of struct io_event.
 EVENT_FORMAT = "=16xq8x"
 MAX_REQUEST_COUNT = 64
@@ -24,15 +24,15 @@ def call_kernel(*arguments):
     return result
 
 
-def submit_writes(descriptor, buffer, offsets):
+def submit_writes(descriptor, buffer, offsets, flags=0):
     """Returns a function that waits for the byte count or negative errno of each write."""
     if platform.machine() != "x86_64":
         pytest.skip("needs x86-64")
     context = ctypes.c_void_p()
     call_kernel(IO_SETUP, MAX_REQUEST_COUNT, ctypes.byref(context))
     for offset in offsets:
-        request = struct.pack(REQUEST_FORMAT, PWRITE_OPCODE, descriptor, ctypes.addressof(buffer),
-                              len(buffer), offset)
+        request = struct.pack(REQUEST_FORMAT, flags, PWRITE_OPCODE, descriptor,
+                              ctypes.addressof(buffer), len(buffer), offset)
         call_kernel(IO_SUBMIT, context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request)))
 
     def wait_for_results():

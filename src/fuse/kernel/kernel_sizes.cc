@@ -319,6 +319,17 @@ SizeMatch KernelSizes::MatchSize(uint64_t node_id, uint64_t offset, uint64_t wri
   return match;
 }
 
+void KernelSizes::RecordRefusedWrite(uint64_t file_id, uint64_t node_id, uint64_t end_offset) {
+  const MutexLock lock(mutex_);
+  nodes_[node_id].refused_end_offset = end_offset;
+  StartProbe(file_id, node_id, ProbeCall::kLockInode);
+}
+
+bool KernelSizes::IsAfterRefusedWrite(uint64_t node_id, uint64_t offset) {
+  const MutexLock lock(mutex_);
+  return nodes_[node_id].refused_end_offset == offset;
+}
+
 bool KernelSizes::RecordWriteReply(uint64_t node_id, uint64_t request_id, uint64_t end_offset,
                                    std::optional<SizeMatch> append_match) {
   const MutexLock lock(mutex_);
@@ -361,6 +372,7 @@ void KernelSizes::RecordProbeLock(uint64_t node_id) {
   const MutexLock lock(mutex_);
   Node& node = nodes_[node_id];
   node.min_size = std::max(node.min_size, node.verified_min_size);
+  node.refused_end_offset = kUnbounded;
 }
 
 void KernelSizes::RecordKernelSize(uint64_t node_id, uint64_t size) {

@@ -133,6 +133,10 @@ class KernelSizes {
   // Tells whether the kernel may have taken `offset` from the size, as it does for an append. Call
   // this once for each write.
   SizeMatch MatchSize(uint64_t node_id, uint64_t offset, uint64_t write_length = 0);
+  // The kernel sends all parts of an asynchronous write, even if the first one fails. After this
+  // call, IsAfterRefusedWrite() is true for `end_offset` until a probe has had the inode's lock.
+  void RecordRefusedWrite(uint64_t file_id, uint64_t node_id, uint64_t end_offset);
+  bool IsAfterRefusedWrite(uint64_t node_id, uint64_t offset);
   // Precedes the successful reply to the write `request_id`, which ends at `end_offset`. Only an
   // append has `append_match`; at the only possible size, the kernel waits for it even if it is
   // asynchronous. Returns true if an extension requires Synchronize() first.
@@ -215,6 +219,7 @@ class KernelSizes {
     uint64_t max_exact_size = 0;
     // The writes with lower request ids can have been submitted under an extended size.
     uint64_t extended_request_id = 0;
+    uint64_t refused_end_offset = kUnbounded;
     size_t open_probe_count = 0;
     // Set once a probe has opened the node after its last extended size.
     bool has_exact_probe = false;

@@ -120,20 +120,27 @@ def test_only_a_fatal_signal_ends_a_page_fault(memory_cluster, tmp_path):
         assert (mount / "killed").read_bytes() == UNPREFETCHED_CONTENT
 
 
-def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_path):
+@pytest.mark.parametrize("flags, call", [(os.O_PATH, os.fstat), (os.O_WRONLY, os.fstatvfs)],
+                         ids=["no_writer", "writer"])
+def test_fatal_signal_ends_a_page_fault_behind_other_calls(memory_cluster, tmp_path, flags, call):
+    """fstat() fills the pending replies of both queues, and fstatvfs() the threads of one."""
     call_count = 80
     # The exit would close the descriptor that mmap() has duplicated, and so wait in the queue too.
     source = MAPPING_PROGRAM.replace("print(", "import os; os.closerange(3, 64); print(")
     memory_cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
     memory_cluster.write_file("/file", b"content")
+    masters = memory_cluster.get_nodes(role="master")
     with (run_mount(memory_cluster, tmp_path / "mount", "--timeout=1h") as mount,
           subprocess.Popen([sys.executable, "-c", source, mount / "file"],
                            stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program,
+          open_descriptor(mount / "file", flags) as descriptor,
           ThreadPoolExecutor(call_count) as executor):
         program.stdout.readline()
-        with memory_cluster.pause_nodes(role="master"):
+        with contextlib.ExitStack() as pauses:
+            for node in masters:
+                pauses.enter_context(pause_process(node))
             for _ in range(call_count):
-                start_blocking_call(executor, os.stat, mount)
+                start_blocking_call(executor, call, descriptor)
             program.stdin.close()
             wait_until(lambda: is_waiting_for_page(program))
             program.kill()

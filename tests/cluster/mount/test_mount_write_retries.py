@@ -2,14 +2,18 @@
 
 import contextlib
 import ctypes
+import errno
+import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import CommandLine, wait_until
-from mounts import open_descriptor, pause_process, run_mount, run_mount_process, start_blocking_call
+import native_aio
+from local_cluster import MIB, CommandLine, wait_until
+from mounts import (create_injected_client, open_descriptor, pause_process, run_mount,
+                    run_mount_process, start_blocking_call)
 from test_mount_expiry import CLUSTER_OPTIONS, has_extended_size
 from test_mount_races import repeat_call
 from test_mount_write_offsets import pause_processes
@@ -109,3 +113,32 @@ def test_writes_into_a_hole_need_no_retry(shared_cluster, directory, mount, tmp_
                 counts = {write(first, block, len(block)) for _ in range(block_count)}
                 assert counts == {result.result()} == {len(block)}
             assert (mount / name).read_bytes() == block * (block_count + 1)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["default", "direct"])
+def test_interrupted_asynchronous_append_stores_no_part(memory_cluster, tmp_path, flags):
+    """The other mount's records end where the kernel splits the write. Mappings are aligned."""
+    memory_cluster.start_nodes(*CLUSTER_OPTIONS)
+    record, data = mmap.mmap(-1, MIB), mmap.mmap(-1, 3 * MIB)
+    data.write(b"A" * len(data))
+    buffer = (ctypes.c_char * len(data)).from_buffer(data)
+    client = create_injected_client(memory_cluster, tmp_path / "trace",
+                                    "close_range:delay_enter=300ms")
+    with (run_mount(client, tmp_path / "first") as first,
+          run_mount(memory_cluster, tmp_path / "second") as second,
+          ThreadPoolExecutor(1) as executor):
+        for index in range(3):
+            with open_descriptor(second / str(index),
+                                 os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_SYNC) as appender:
+                descriptor = os.open(first / str(index), os.O_WRONLY | flags)
+                append = executor.submit(os.write, appender, record)
+                # The probe that updates the kernel's size is still delayed after this.
+                time.sleep(0.1)
+                [result] = native_aio.submit_writes(descriptor, buffer, [0], os.RWF_APPEND)()
+                append.result()
+            if result != -errno.EINTR:
+                # Unlike close(), this ignores ESTALE.
+                os.closerange(descriptor, descriptor + 1)
+                continue
+            os.close(descriptor)
+            assert (first / str(index)).read_bytes() == bytes(MIB)
