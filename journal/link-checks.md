@@ -11,7 +11,7 @@ computations, and `status` named no fault. Neither end of a late transfer can te
 | A late transfer causes a measurement by two other servers | Chosen |
 
 **Design.** Clients, chunkservers and the leader's own jobs report late transfers. The leader picks two witnesses in other racks. One exchanges growing payloads with the suspected server,
-and it with the other, until they reach an eighth of the bandwidth (at most 16 MB/s) or 0.75 s have passed. If one fails, new witnesses measure all four connections and their own. The server is slow if
+and it with the other, until they reach an eighth of the bandwidth (at most 16 MB/s) or 0.25 s have passed. If one fails, new witnesses measure all four connections and their own for up to 0.75 s. The server is slow if
 they reach that rate, and both of its connections in one direction stay below it and below a quarter of theirs. A faulty witness spoils its own reference, so it condemns nobody. A slow server is measured again every 5 s.
 
 A server whose connections carry that rate is busy, not slow, and is not measured. Behind a busy uplink, the witnesses come from the same rack.
@@ -24,6 +24,7 @@ A server whose connections carry that rate is busy, not slow, and is not measure
 - Payloads that started at 16 KiB clogged links of 10 kB/s (`ChunkStaysOpenWhileAFrameIsLate`). They start at 1 KiB, and grow only if the next should return in time.
 - The loss of a rack made the 16 sources of each encoding late, and their checks all chose the few idle witnesses, whose links reached 46% during a repair (`DoesNotDelayRackRepairBeyondItsBound`).
   A silent server now explains a late transfer, the first measurement uses two connections instead of five, and a witness is used again only if there is no other.
+- With 0.75 s for the first measurement too, an isolated server still doubled a short compaction for 2 of 9 seeds.
 - A rebuild kept its rates until the slow destination confirmed the cancellation, which added 6.6 to 15.6 s in simulation. The leader now abandons the call.
 
 **Jobs.** Encoding and compaction abandon a request once a disk that they need has become slow, and start again at once. The third attempt abandons nothing, so that a job also ends if every disk

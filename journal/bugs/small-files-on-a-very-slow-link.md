@@ -15,3 +15,7 @@ reset. By the code, a server does that to a frame that advances by less than 256
 **Tried.** Fewer probes, as in the last column. That was not adopted, because the uploads still failed.
 
 **What remains.** The send window would have to include small frames and fall below 1 MiB. One stalled disk could then hold up all small appends of a client.
+
+**Second attempt.** The servers accepted 32 KiB instead of 256 KiB in 30 s, and above a round trip of 400 ms the probes were sent at half of it, with a longer timeout. One of two runs
+succeeded, in 128 s with the cluster's start, and the unchanged code failed. Most failures are connections that were never established, which have no round-trip time. It was not adopted: it
+would also make the detection of a silent server depend on the load.

@@ -8,6 +8,7 @@
 #include "simulation/harness/control_fixture.h"
 #include "simulation/harness/reader_crowd.h"
 #include "simulation/harness/simulated_transfer.h"
+#include "simulation/harness/slow_server_faults.h"
 #include "simulation/repair/last_replica_fixture.h"
 #include "simulation/restore/unchosen_commit_fixture.h"
 
@@ -95,6 +96,83 @@ TEST_F(ClusterScenario, ReadersBesideASlowCacheServer) {
   std::erase_if(nodes, [](ServerNode* node) { return !ListReplicas({node}).empty(); });
   nodes.front()->host->GetInterface().egress.bytes_per_second = 1'000'000;
   RecordProperty("max_wait_seconds", absl::StrCat(measure_max_wait()));
+}
+
+class FaultyServerScenario : public ControlTest {
+ protected:
+  const ClusterState& GetState() {
+    return cluster_->FindLeader()->master->GetState()->GetClusterState();
+  }
+
+  // Returns the servers of an open chunk, once there is one.
+  Nodes WaitForOpenChunk() {
+    for (int count = 0; count < 60'000; ++count, GetWorld().RunFor(1ms)) {
+      const ChunkTable& chunks = GetState().GetChunks();
+      for (DiskIndex disk = 0; disk < GetState().GetServers().GetDiskCount(); ++disk) {
+        for (const ChunkSlot slot : chunks.GetInventory(disk).open_slots) {
+          Nodes nodes;
+          for (const Replica replica : chunks.GetReplicas(chunks.GetChunkId(slot))) {
+            const ServerRecord& server =
+                GetState().GetServers().GetServerOfDisk(replica.disk_index);
+            nodes.push_back(&cluster_->GetNode(server.name));
+          }
+          return nodes;
+        }
+      }
+    }
+    return {};
+  }
+
+  void RecordCompactionTime(bool has_slow_destination) {
+    options_.bandwidth.host_bandwidth = 20'000'000;
+    options_.master.chunk_bytes = 32 * kMiB;
+    options_.master.compaction_interval = 1s;
+    StartCluster(32);
+    const auto get_chunk_id = [&] {
+      return client_.RunTask(client_.core->LocateFile("/data/file")).value().extents[0].chunk_id;
+    };
+    const ChunkId chunk_id = get_chunk_id();
+    ASSERT_OK(client_.RunTask(client_.core->Truncate("/data/file", 15 * kMiB)));
+    const Nodes nodes = WaitForOpenChunk();
+    ASSERT_FALSE(nodes.empty());
+    if (has_slow_destination) InjectFault(*nodes.back(), SlowServerFault::kSlowLink);
+    const TimePoint start_time = GetWorld().GetTime();
+    ASSERT_TRUE(WaitForStatus([&](const auto& /*status*/) { return get_chunk_id() != chunk_id; }));
+    RecordProperty("seconds", absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
+  }
+};
+
+TEST_F(FaultyServerScenario, LongCompactionWithoutAFault) { RecordCompactionTime(false); }
+
+TEST_F(FaultyServerScenario, LongCompactionWithASlowLastDestination) { RecordCompactionTime(true); }
+
+// A write of 1 MiB then takes a quarter of a second.
+TEST_F(FaultyServerScenario, WritesBesideADiskAtAThirtiethOfItsRate) {
+  StartCluster(30);
+  ServerNode& node = cluster_->GetNode("chunkserver0-0");
+  node.disks.front()->GetConditions().bytes_per_second = options_.bandwidth.disk_bandwidth / 30;
+  int fault_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_OK(WriteFile(absl::StrCat("/file", index)));
+    fault_count += FetchStatus().faults_size();
+  }
+  RecordProperty("fault_count", fault_count);
+}
+
+TEST_F(FaultyServerScenario, DiskReturnsErrors) {
+  StartCluster(8);
+  ServerNode& node = cluster_->GetNode(client_.RunTask(client_.core->LocateFile("/data/file"))
+                                           .value()
+                                           .extents[0]
+                                           .replicas[0]
+                                           .server_name);
+  node.disks.front()->GetConditions().error_probability = 1;
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.faulty_disks() == 1; }));
+  const TimePoint start_time = GetWorld().GetTime();
+  ASSERT_TRUE(WaitForRepair(/*dead_count=*/0));
+  RecordProperty("dead_timeout_count",
+                 absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time) /
+                              ToSeconds(options_.master.control.dead_timeout)));
 }
 
 class RefusedPublicationScenario : public ClusterScenario {

@@ -114,3 +114,23 @@ def test_recovery_keeps_its_suffix_after_20_later_leaders(measure_scenario):
     """Not strict, because the survivor may have stored its commit index in another schedule."""
     kept_count = measure_scenario("RecoveryAfterManyLaterLeaders", "kept_count")
     check_promise(kept_count == 1, "the acknowledged directory is lost")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_long_job_keeps_its_work_beside_a_slow_server(measure_scenario):
+    baseline_seconds = measure_scenario("LongCompactionWithoutAFault", "seconds")
+    seconds = measure_scenario("LongCompactionWithASlowLastDestination", "seconds")
+    check_promise(seconds <= baseline_seconds + 5, f"{seconds} s instead of {baseline_seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_status_names_a_moderately_slow_disk(measure_scenario):
+    fault_count = measure_scenario("WritesBesideADiskAtAThirtiethOfItsRate", "fault_count")
+    check_promise(fault_count > 0, "the status named no fault")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_disk_with_errors_is_replaced_after_a_short_dead_timeout(measure_scenario):
+    """The copies take a fraction of the dead timeout."""
+    count = measure_scenario("DiskReturnsErrors", "dead_timeout_count")
+    check_promise(count <= 2, f"the repair ended after {count} dead timeouts")

@@ -11,6 +11,8 @@
 namespace rackfs {
 namespace {
 
+// A healthy link needs a few round trips, and a first measurement that fails only causes another.
+constexpr Duration kFirstMeasurementDuration = 250ms;
 constexpr Duration kMeasurementDuration = 750ms;
 constexpr Duration kReplyMargin = 250ms;
 // One measurement can fail because of a retransmission or a pause.
@@ -141,7 +143,9 @@ Task<LinkChecker::Verdict> LinkChecker::MeasureServer(ServerIndex server_index, 
                                                                      {first, second}}};
   std::vector<Task<std::optional<uint64_t>>> measurements;
   for (const auto& [source, destination] : std::span(links).first(is_complete ? 5 : 2))
-    measurements.push_back(MeasureLink(source, destination, target_rate));
+    measurements.push_back(
+        MeasureLink(source, destination, target_rate,
+                    is_complete ? kMeasurementDuration : kFirstMeasurementDuration));
   std::vector<std::optional<uint64_t>> rates =
       co_await WaitForAll(context_.runtime, std::move(measurements));
   rates.resize(links.size());
@@ -163,15 +167,15 @@ Task<LinkChecker::Verdict> LinkChecker::MeasureServer(ServerIndex server_index, 
 }
 
 Task<std::optional<uint64_t>> LinkChecker::MeasureLink(ServerIndex source, ServerIndex destination,
-                                                       uint64_t target_rate) {
+                                                       uint64_t target_rate, Duration duration) {
   if (!context_.IsActive()) co_return std::nullopt;
   proto::MeasureLinkRequest request;
   request.set_address(context_.GetServers().GetServer(destination).address);
   request.set_target_rate(target_rate);
-  request.set_duration_ms(ToMilliseconds(kMeasurementDuration));
+  request.set_duration_ms(ToMilliseconds(duration));
   const absl::StatusOr<proto::MeasureLinkResponse> reply = co_await context_.CallAddress(
       kMeasureLinkMethod, context_.GetServers().GetServer(source).address, std::move(request),
-      kMeasurementDuration + kReplyMargin);
+      duration + kReplyMargin);
   if (!reply.ok()) co_return std::nullopt;
   co_return reply->rate();
 }

@@ -46,7 +46,7 @@ class LinkChecker {
   Task<Verdict> MeasureServer(ServerIndex server_index, bool is_complete);
   // The bytes per second, or nullopt if `source` does not report them.
   Task<std::optional<uint64_t>> MeasureLink(ServerIndex source, ServerIndex destination,
-                                            uint64_t target_rate);
+                                            uint64_t target_rate, Duration duration);
   std::optional<Witnesses> ChooseWitnesses(ServerIndex server_index) const;
   // Returns null unless the registered boot of the server has sent a heartbeat a moment ago.
   const proto::Heartbeat* FindRecentHeartbeat(ServerIndex server_index) const;
