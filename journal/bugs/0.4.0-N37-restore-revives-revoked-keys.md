@@ -14,7 +14,10 @@ Chunkservers also refuse the tokens of a caller whose key is in the list, which 
 
 **Refuted.** The manual said that a frozen cluster ignores `--expires`. Its leader does revoke such keys.
 
-**Remains.** More than 64 revocations after the backup, withdrawn grants, and the moment between the freeze and the first heartbeat, in which a revived key can read. An expired key is not listed, because expiries would displace the revocations, so it keeps its tokens. A token names no key, so another valid key can use it.
+**Regression of the first version.** A model that tested the change rotated the administrator's key after the backup. The old key was then revoked and the new one unknown, so nobody could check the frozen state. `status` and `fsck` now take a master's file,
+like `accept-restore` (`test_master_configuration_accepts_a_restore_and_issues_a_key`).
+
+**Remains.** A state from level 4, whose log has no such command; the upgrade now ends with a backup. More than 64 revocations after the backup, withdrawn grants, and the moment between the freeze and the first heartbeat, in which a revived key can read. An expired key is not listed, because expiries would displace the revocations, so it keeps its tokens. A token names no key, so another valid key can use it.
 
 **Cost.** A revocation and `team remove` take up to about 1.5 s longer. The reply to a heartbeat grows by up to 512 bytes.
 

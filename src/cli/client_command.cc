@@ -34,13 +34,15 @@ void SetClientConfigAction(Command& command, std::function<absl::Status(ClientCo
   });
 }
 
-void SetClientAction(Command& command, std::function<absl::Status(Client&)> action) {
-  SetClientConfigAction(command, [action = std::move(action)](ClientConfig config) -> absl::Status {
+void SetClientAction(Command& command, std::function<absl::Status(Client&)> action,
+                     ClientConfigLoader load_config) {
+  auto run_action = [action = std::move(action)](ClientConfig config) -> absl::Status {
     // A command is a closed loop, and a refusal would end it halfway.
     config.fails_fast_on_overload = false;
     ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::Create(std::move(config)));
     return action(*client);
-  });
+  };
+  SetClientConfigAction(command, std::move(run_action), load_config);
 }
 
 const std::optional<uint64_t>& AddBandwidthLimitOption(Command& command) {

@@ -17,7 +17,8 @@ using ClientConfigLoader = absl::StatusOr<ClientConfig> (*)(const std::string& p
 // call `action` with it, or with a client created from it.
 void SetClientConfigAction(Command& command, std::function<absl::Status(ClientConfig)> action,
                            ClientConfigLoader load_config = LoadClientConfig);
-void SetClientAction(Command& command, std::function<absl::Status(Client&)> action);
+void SetClientAction(Command& command, std::function<absl::Status(Client&)> action,
+                     ClientConfigLoader load_config = LoadClientConfig);
 
 const std::optional<uint64_t>& AddBandwidthLimitOption(Command& command);
 absl::Status SetBandwidthLimit(std::optional<uint64_t> rate, ClientConfig& config);

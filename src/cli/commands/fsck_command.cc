@@ -7,6 +7,7 @@
 #include "cli/commands/file_traversal.h"
 #include "cli/commands/replica_report.h"
 #include "cli/exit_status.h"
+#include "cli/node/node_setup.h"
 #include "client/administration.h"
 #include "client/stripe_checks.h"
 #include "client/tree/parallel_jobs.h"
@@ -224,9 +225,10 @@ void AddFsckCommand(Command& root) {
   const auto& is_deep =
       command.AddFlag("--deep", "Read and verify every replica now, and the parity");
   const auto& is_json = command.AddJsonFlag();
-  SetClientAction(command, [&](Client& client) {
+  const auto check_path = [&](Client& client) {
     return CheckPath(client, path, {.verify_data = is_deep}, is_json);
-  });
+  };
+  SetClientAction(command, check_path, LoadClientOrMasterConfig);
 }
 
 }  // namespace rackfs

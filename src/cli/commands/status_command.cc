@@ -3,6 +3,7 @@
 
 #include "cli/client_command.h"
 #include "cli/commands/commands.h"
+#include "cli/node/node_setup.h"
 #include "cli/status_report.h"
 #include "client/administration.h"
 #include "common/status.h"
@@ -42,7 +43,7 @@ void AddStatusCommand(Command& root) {
   Command& command = root.AddCommand("status", "Show redundancy, repair, capacity and load");
   const auto& include_servers = command.AddFlag("--servers", "Also list every server and disk");
   const auto& is_json = command.AddJsonFlag();
-  SetClientAction(command, [&](Client& client) -> absl::Status {
+  const auto print_status = [&](Client& client) -> absl::Status {
     proto::GetClusterStatusRequest request;
     request.set_include_servers(include_servers);
     ASSIGN_OR_RETURN(const proto::ClusterStatus status, GetClusterStatus(client, request).Get());
@@ -53,7 +54,8 @@ void AddStatusCommand(Command& root) {
     for (const std::string& line : FormatStatus(status)) PrintLine(line);
     if (include_servers) PrintServers(status);
     return absl::OkStatus();
-  });
+  };
+  SetClientAction(command, print_status, LoadClientOrMasterConfig);
 }
 
 }  // namespace rackfs

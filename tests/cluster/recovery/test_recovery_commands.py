@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB
+from local_cluster import MIB, wait_until
 
 
 def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_path):
@@ -23,6 +23,8 @@ def test_master_configuration_accepts_a_restore_and_issues_a_key(cluster, tmp_pa
     cluster.run_command("master-state", "restore", tmp_path / "backup", *master_config)
     assert "accept-restore" in cluster.get_error("cluster", "up", cluster.directory)
 
+    assert cluster.get_report("status", *master_config)["freeze_reason"]
+    wait_until(lambda: b"Checked 1 file" in cluster.try_command("fsck", *master_config).stdout)
     cluster.run_command("accept-restore", *master_config)
     cluster.run_command("team", "key", "create", "admin", "--client-config", tmp_path / "new.toml",
                         *master_config)
