@@ -84,7 +84,7 @@ absl::StatusOr<ContentPart> FileCopier::StageContent(const FileInfo& file, uint6
   ASSIGN_OR_RETURN(const FileInfo staging_file,
                    staging_area_.OpenFile(GetStagingName(file, offset), path, replaces_data));
   const absl::StatusOr<FileGaps> gaps = FillStagingFile(transfer, staging_file);
-  DiscardIfFull(gaps.status(), staging_file.file_id);
+  DiscardIfFull(gaps.status(), staging_file.file_id, /*is_new=*/staging_file.size == 0);
   RETURN_IF_ERROR(gaps.status());
   return MakeStagedPart(*gaps);
 }
@@ -180,7 +180,8 @@ absl::StatusOr<ContentPart> FileCopier::FindStagedContent(const FileInfo& file, 
   return part;
 }
 
-void FileCopier::DiscardIfFull(const absl::Status& status, uint64_t staging_file_id) {
+void FileCopier::DiscardIfFull(const absl::Status& status, uint64_t staging_file_id, bool is_new) {
+  if (keeps_staged_content_ && !is_new) return;
   const ErrorReason reason = GetReason(status);
   if (reason == ErrorReason::kQuotaExceeded || reason == ErrorReason::kNoSpace) {
     client_.DiscardStagingFiles({staging_file_id}).Get().IgnoreError();

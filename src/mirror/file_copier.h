@@ -77,6 +77,10 @@ class FileCopier {
                                       const FileLocation& final_location, const FileInfo& original,
                                       const ContentPart& staged);
 
+  // A journal depends on the complete staging files, so a lack of space must no longer discard
+  // them. Call it while no other method runs.
+  void KeepStagedContent() { keeps_staged_content_ = true; }
+
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
  private:
@@ -92,8 +96,9 @@ class FileCopier {
   absl::StatusOr<FileInfo> CopyToWriter(Transfer& transfer, FileRange range,
                                         const FileWriter& writer);
   absl::StatusOr<Buffer> ReadSmallFile(Transfer& transfer);
-  // Discards the staging file if `status` shows that it takes space which others need.
-  void DiscardIfFull(const absl::Status& status, uint64_t staging_file_id);
+  // Discards the staging file if `status` shows that it takes space which others need, unless it
+  // may be in a journal. One that `is_new` is not.
+  void DiscardIfFull(const absl::Status& status, uint64_t staging_file_id, bool is_new = false);
 
   HeldTree* const source_;
   const MirrorState& state_;
@@ -102,6 +107,7 @@ class FileCopier {
   const StagingArea staging_area_{destination_};
   ClientPool small_file_clients_{destination_};
   std::atomic<uint64_t> copied_bytes_ = 0;
+  bool keeps_staged_content_ = false;
 };
 
 }  // namespace rackfs::mirror

@@ -46,6 +46,7 @@ absl::StatusOr<bool> ApplyJournal(const PublicationJournal& journal, const TreeR
   plan.VisitChanges(destination.GetTree(),
                     [&](const MirrorChange& change) { ++result.change_counts[change.action]; });
   FileCopier copier(/*source=*/nullptr, state, state_store.GetRunRoot());
+  copier.KeepStagedContent();
   MirrorExecutor executor(journal.source_tree, state_store.GetRunRoot(), destination.GetTree(),
                           copier, state_store, options);
   RETURN_IF_ERROR(executor.StageFiles(plan, &journal.contents));

@@ -22,6 +22,10 @@ constexpr uint64_t kMaxSmallJobBytes = 1 * kMiB;
 constexpr size_t kThreadsPerClient = 128;
 constexpr size_t kMaxLargeJobCount = 64;
 
+// The files that shrink free quota for the others. A copy that shares the data of a base needs its
+// version, so the appends to any base come last.
+enum class CopyPhase : uint8_t { kShrink, kOther, kAppend };
+
 bool IsInterference(const absl::Status& status) {
   const ErrorReason reason = GetReason(status);
   return absl::IsNotFound(status) || absl::IsAlreadyExists(status) ||
@@ -158,18 +162,22 @@ FileLocation MirrorExecutor::GetLocation(const std::string& path) {
   return location;
 }
 
-// A copy that shares the data of a base needs its version, so the appends to any base come last.
 absl::Status MirrorExecutor::CopyFiles(const MirrorPlan& plan) {
-  const auto may_append = [&](const PlannedFile& planned) {
-    return planned.copied_bytes > 0 && (planned.changes_base || IsBaseDeleted(plan, planned));
+  const auto get_phase = [&](const PlannedFile& planned) {
+    if (planned.copied_bytes > 0 && (planned.changes_base || IsBaseDeleted(plan, planned)))
+      return CopyPhase::kAppend;
+    const std::optional<FileInfo> original = FindOriginalFile(planned.path);
+    return original && source_tree_.FindFile(planned.path)->size < original->size
+               ? CopyPhase::kShrink
+               : CopyPhase::kOther;
   };
   const auto copy_file = std::bind_front(&MirrorExecutor::CopyFile, this, std::cref(plan));
   if (!is_staged_) return VisitFiles(plan.files, /*transfers_data=*/true, copy_file);
-  for (const bool selects_appends : {false, true}) {
-    if (std::ranges::count(plan.files, selects_appends, may_append) == 0) continue;
+  for (const CopyPhase phase : {CopyPhase::kShrink, CopyPhase::kOther, CopyPhase::kAppend}) {
+    if (std::ranges::count(plan.files, phase, get_phase) == 0) continue;
     RETURN_IF_ERROR(
         VisitFiles(plan.files, /*transfers_data=*/false, [&](const PlannedFile& planned) {
-          return may_append(planned) == selects_appends ? copy_file(planned) : absl::OkStatus();
+          return get_phase(planned) == phase ? copy_file(planned) : absl::OkStatus();
         }));
   }
   return absl::OkStatus();

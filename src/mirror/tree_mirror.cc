@@ -125,7 +125,9 @@ class MirrorPass {
                                             start_state.publishing_version)));
     }
     // An interrupted publication can be finished until this one begins.
-    if (!earlier_journal) {
+    if (earlier_journal) {
+      copier.KeepStagedContent();
+    } else {
       RETURN_IF_ERROR(DiscardUnusedContent(staging_area, plan, source.GetTree(), copier));
     }
 
@@ -143,6 +145,7 @@ class MirrorPass {
             PublicationJournal::SelectChangedEntries(source.GetTree(), plan),
             executor.GetPreparedContents()};
         RETURN_IF_ERROR(journal.StoreIfSpaceAllows(run_root));
+        copier.KeepStagedContent();
       }
       RETURN_IF_ERROR(destination_.CheckPathIsUnchanged());
     }

@@ -188,6 +188,32 @@ def test_quota_that_fits_both_instants_suffices(mirror, tmp_path, changes):
     mirror.check_equal_trees()
 
 
+def test_files_shrink_before_others_grow(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    for large_prefix, small_prefix in "ba", "ab":
+        for index in range(4):
+            mirror.write_source_files({f"{large_prefix}{index}": generate_bytes(MIB),
+                                       f"{small_prefix}{index}": b"small"})
+        mirror.run_sync()
+        mirror.check_equal_trees()
+
+
+def test_publication_that_exceeds_the_quota_can_be_finished(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.write_source_files({"index": b"1", "pack": b"1"})
+    mirror.run_sync()
+    mirror.write_source_files({"index": b"2", "pack": generate_bytes(6 * MIB)})
+    assert "quota" in mirror.get_error()
+    assert b"quota" in finish_sync(mirror).stderr
+
+    mirror.destination.run_command("team", "quota", name, "--bytes=7MiB")
+
+    assert finish_sync(mirror).returncode == 0
+    mirror.check_equal_trees()
+
+
 def test_moved_and_grown_file_is_mirrored_beside_a_full_trash(mirror, tmp_path):
     name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
     mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")

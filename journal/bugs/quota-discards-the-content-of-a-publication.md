@@ -1,0 +1,16 @@
+# A lack of quota discarded the content that `finish-sync` needed
+
+**Found by** a model that mirrored random changes under a tight quota.
+
+**How it showed.** `sync` failed for the quota while it published, although that fitted both instants. `finish-sync` then found the staged content discarded, even with a higher quota.
+
+**Cause.** Files grew before others had shrunk. A refusal for the quota discarded the staging file, which is right only while no journal names it.
+
+**Fix.** The files that shrink are published first. Content that a journal may name stays.
+
+**Tests.** `test_files_shrink_before_others_grow` and `test_publication_that_exceeds_the_quota_can_be_finished`.
+
+**Cost.** The content of a file that exceeds the quota stays charged until the publication succeeds or a later run has superseded it.
+
+**Still open.** A publication can replace a file whose data another path is to share. If it is interrupted between the two, `finish-sync` needs that file from the trash, which keeps it for less than `staging.lifetime`.
+Staging a copy of each such file would charge it twice. `test_finish_sync_needs_no_base_from_the_trash` shows it.
