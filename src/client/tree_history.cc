@@ -57,6 +57,7 @@ class HistoryReader {
       co_return response.status();
     }
     if (has_renames_) UndoRenames(is_in_place);
+    DemoteAbsentFiles();
     co_return std::move(history_);
   }
 
@@ -70,15 +71,40 @@ class HistoryReader {
   };
 
   // A change time is an upper bound, so a fast clock never makes a later file an original.
+  bool IsEarly(int64_t time_unix_ns) const {
+    return time_unix_ns / kNanosecondsPerMs < original_limit_unix_ms_;
+  }
+
+  bool HasArrivedEarly(const proto::FileInfo& file) const {
+    return IsEarly(std::max(file.change_time_unix_ns(), file.snapshot_time_unix_ns()));
+  }
+
   bool IsUnchanged(const proto::FileInfo& file) const {
-    const auto is_early = [this](int64_t time_unix_ns) {
-      return time_unix_ns / kNanosecondsPerMs < original_limit_unix_ms_;
-    };
     // A recovery has advanced the change time of a file that it restored.
     const bool was_present = file.earlier_deletion_time_unix_ms() >= recovery_time_unix_ms_ &&
-                             is_early(file.earlier_change_time_unix_ns());
-    return was_present ||
-           is_early(std::max(file.change_time_unix_ns(), file.snapshot_time_unix_ns()));
+                             IsEarly(file.earlier_change_time_unix_ns());
+    return was_present || HasArrivedEarly(file);
+  }
+
+  // The earlier period of a restored file includes its stays in the trash, so it counts as absent
+  // if another original has arrived at its path later.
+  void DemoteAbsentFiles() {
+    if (earlier_change_times_.empty() || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs)
+      return;
+    std::map<std::string, int64_t> arrival_times;
+    for (const EntryVersion& file : history_.versions) {
+      if (!file.is_original || file.is_directory) continue;
+      const auto earlier = earlier_change_times_.find(file.file_id);
+      int64_t& time_unix_ms = arrival_times[file.path];
+      time_unix_ms =
+          std::max(time_unix_ms, earlier != earlier_change_times_.end() ? earlier->second
+                                                                        : file.change_time_unix_ms);
+    }
+    for (EntryVersion& file : history_.versions) {
+      const auto earlier = earlier_change_times_.find(file.file_id);
+      if (earlier != earlier_change_times_.end() && earlier->second < arrival_times[file.path])
+        file.is_original = false;
+    }
   }
 
   // Adds `file` and everything below it. Returns whether it is an original.
@@ -126,6 +152,9 @@ class HistoryReader {
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
+    if (is_original && !file.is_directory() && !HasArrivedEarly(file))
+      earlier_change_times_[file.file_id()] =
+          file.earlier_change_time_unix_ns() / kNanosecondsPerMs;
     if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())
       history_.live_directory_paths.insert(version.path);
@@ -246,6 +275,8 @@ class HistoryReader {
   std::map<std::string, std::map<uint64_t, const proto::TrashEntry*>> directory_events_;
   // The last deletion in each millisecond.
   std::map<int64_t, uint64_t> sequences_by_time_;
+  // By id, for the files that are originals only by their earlier period: its start in ms.
+  std::map<uint64_t, int64_t> earlier_change_times_;
   bool has_renames_ = false;
   TreeHistory history_;
 };

@@ -13,20 +13,17 @@ int64_t GetArrivalTimeUnixNs(const InodeTable& inodes, InodeSlot slot) {
   return std::max(inodes[slot].change_time_unix_ns, GetSnapshotTimeUnixNs(inodes, slot));
 }
 
-LinkPeriod SelectEarlierPeriod(const InodeTable& inodes, InodeSlot slot,
-                               int64_t recovery_time_unix_ms) {
-  constexpr int64_t kNanosecondsPerMs = 1'000'000;
+LinkPeriod ExtendEarlierPeriod(const InodeTable& inodes, InodeSlot slot) {
   InodeSlot entry = slot;
   while (inodes[entry].state != InodeState::kTrashed) entry = inodes[entry].parent;
   const Detachment& deletion = *inodes[entry].GetDetachment();
-  const LinkPeriod last_period = {
-      entry == slot ? deletion.previous_change_time_unix_ns : GetArrivalTimeUnixNs(inodes, slot),
-      deletion.time_unix_ms};
-  const LinkPeriod& earlier_period = inodes[slot].extras.GetFields().earlier_period;
-  const bool keeps_earlier_period =
-      earlier_period != LinkPeriod() &&
-      last_period.change_time_unix_ns / kNanosecondsPerMs >= recovery_time_unix_ms;
-  return keeps_earlier_period ? earlier_period : last_period;
+  LinkPeriod period = inodes[slot].extras.GetFields().earlier_period;
+  if (period == LinkPeriod()) {
+    period.change_time_unix_ns =
+        entry == slot ? deletion.previous_change_time_unix_ns : GetArrivalTimeUnixNs(inodes, slot);
+  }
+  period.deletion_time_unix_ms = std::max(period.deletion_time_unix_ms, deletion.time_unix_ms);
+  return period;
 }
 
 }  // namespace rackfs::metadata

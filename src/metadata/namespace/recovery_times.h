@@ -13,9 +13,8 @@ int64_t GetSnapshotTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 // Returns the later of that time and the change time.
 int64_t GetArrivalTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 
-// Returns the period that the trashed file in `slot` keeps after a recovery to
-// `recovery_time_unix_ms`: that of an earlier recovery, unless the last one includes that time.
-LinkPeriod SelectEarlierPeriod(const InodeTable& inodes, InodeSlot slot,
-                               int64_t recovery_time_unix_ms);
+// Returns the period that the trashed file in `slot` keeps after a recovery: from its first arrival
+// with this content to its last deletion. That includes any earlier stay in the trash.
+LinkPeriod ExtendEarlierPeriod(const InodeTable& inodes, InodeSlot slot);
 
 }  // namespace rackfs::metadata

@@ -373,6 +373,28 @@ def test_recovery_can_be_repeated_with_an_earlier_time(recovery):
     assert recovery.read_files() == {"first": b"original", "second": b"original"}
 
 
+def test_third_recovery_restores_the_state_of_the_first(recovery):
+    recovery.write_files(recovery.owner, {"first/file": b"original"})
+    recovery.record_start_time()
+    original_time = recovery.start_time
+    recovery.write_files(recovery.key, {"first/file": b"garbage"})
+    recovery.record_start_time()
+    garbage_time, recovery.start_time = recovery.start_time, original_time
+    recovery.run_recovery()
+    recovery.run_change(recovery.key, "mv", "./first", "./second")
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "rm", "./second/file")
+    recovery.run_recovery()
+    assert recovery.read_files() == {"second/file": b"original"}
+
+    recovery.start_time = original_time
+    recovery.run_recovery()
+    assert recovery.read_files() == {"first/file": b"original"}
+    recovery.start_time = garbage_time
+    recovery.run_recovery()
+    assert recovery.read_files() == {"first/file": b"garbage"}
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("RACKFS_RECOVERY_SEED_COUNT", 4))))
 def test_random_changes_are_undone(recovery, seed):
     generator = random.Random(seed)

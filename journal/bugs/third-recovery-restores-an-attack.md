@@ -1,0 +1,15 @@
+# A third recovery restored the content of an attacker, and succeeded
+
+**Found by** a model that compared recoveries with recorded trees.
+
+**How it showed.** After a recovery to a time T, a second attack, and a recovery to a later time, another recovery to T put the garbage of the first attack at the path, and exited with 0.
+
+**Cause.** A restored file kept one period in which it had been present. The second recovery replaced the period that contained T.
+
+**Fix.** A recovery extends the period, so it reaches from the file's first arrival to its last deletion. It then includes the stays in the trash. The client takes the file for absent if another one that existed at that time has arrived at its path later.
+
+**Failed.** Reporting two such files as a conflict broke recoveries that alternate between two times.
+
+**Still open.** If recoveries have restored each of two files of one path twice, a recovery to a time between them can select the later file. A list of periods would be exact, but has no bound.
+
+**Test.** `test_third_recovery_restores_the_state_of_the_first`, and `test_recovery_returns_to_a_time_between_alternating_recoveries` for the open part.
