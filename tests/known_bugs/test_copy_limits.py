@@ -101,6 +101,24 @@ def test_sync_with_a_failed_file_keeps_the_previous_instant(shared_cluster, dire
                   "the destination has the new index without its pack")
 
 
+def test_finish_sync_needs_no_base_from_the_trash(shared_cluster, directory, add_team):
+    team_name, _ = add_team()
+    shared_cluster.run_command("team", "quota", team_name, "--bytes=5MiB")
+    mirror = Mirror(shared_cluster, directory, shared_cluster, f"/{team_name}")
+    mirror.write_source_files({"log": b"1" * (3 * MIB)})
+    mirror.run_sync()
+    mirror.change_source("mv", "./log", "./log.1")
+    mirror.write_source_files({"log": b"2" * (3 * MIB - 1)})
+    assert "log.1: quota" in mirror.get_error()
+    shared_cluster.run_command("team", "quota", team_name, "--bytes=1GiB")
+
+    # This stands for the end of trash.lifetime.
+    shared_cluster.run_command("trash", "purge", f"/{team_name}")
+
+    result = shared_cluster.try_command("finish-sync", f"/{team_name}")
+    check_promise(result.returncode == 0, result.stderr.decode())
+
+
 def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp_path,
                                                   memory_directory):
     trees = TreePair("get", shared_cluster, directory, memory_directory)
@@ -131,6 +149,24 @@ def test_recovery_restores_the_attributes_of_a_directory(add_team, tmp_path):
 
     attributes = recovery.owner.get_report("stat", recovery.root)["attributes"]
     check_promise(attributes == {"origin": "owner"}, f"the directory has {attributes}")
+
+
+def test_recovery_returns_to_a_time_between_alternating_recoveries(add_team, tmp_path):
+    recovery = Recovery(*add_team(), tmp_path)
+    start_times = []
+    for content in b"first", b"second":
+        recovery.write_files(recovery.owner, {"file": content})
+        recovery.record_start_time()
+        start_times.append(recovery.start_time)
+    recovery.start_time = start_times[0]
+    recovery.run_recovery()
+    recovery.record_start_time()
+
+    for recovery.start_time in start_times[1], *start_times, recovery.start_time:
+        recovery.run_recovery()
+
+    files = recovery.read_files()
+    check_promise(files == {"file": b"first"}, f"the tree has {files}")
 
 
 def test_recovery_to_a_later_time_repeats_a_rename(add_team, tmp_path):

@@ -34,6 +34,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",
+    "stripe_with_three_lost_members_protects_no_other.py",
     "uploads_starve_repair.py",
 ]
 

@@ -62,10 +62,15 @@ std::string DescribeDrainWait(const LeaderContext& context, const ServerMonitor&
   }
   if (request->priority == RepairPriority::kDrain &&
       context.GetChunks().FindChunk(chunk_id)->is_single_copy) {
+    const bool has_retired_stripe =
+        !context.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id).empty();
     return absl::StrFormat(
         "its copies run at a %s rate of %g%%, and cold chunk %016x needs a disk with space on a "
-        "server and in a rack that its stripe allows",
-        work_name, rate * 100, chunk_id);
+        "server and in a rack that its stripe allows%s",
+        work_name, rate * 100, chunk_id,
+        has_retired_stripe
+            ? "; its former stripe counts until the next `rackfs master-state backup`"
+            : "");
   }
   return absl::StrFormat("its copies are queued or running, at a %s rate of %g%%", work_name,
                          rate * 100);

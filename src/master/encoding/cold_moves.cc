@@ -22,6 +22,7 @@ std::optional<ReplicaMove> PlanMove(LeaderTerm& term, const ColdLayout& layout, 
       kept_disks.erase(std::ranges::find(kept_disks, source));
       return !catalog.GetSpread(kept_disks).HasRack(catalog.GetDisk(destination).rack) &&
              catalog.KeepsZones(kept_disks, source, destination) &&
+             term.GetStripeSpreads().KeepsRetiredSpread(chunk_id, kept_disks, destination) &&
              (!keeps_standard_spread ||
               term.GetStripeSpreads().KeepsSpread(chunk_id, kept_disks, destination));
     });

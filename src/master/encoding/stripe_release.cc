@@ -41,7 +41,6 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
                        std::span<const ChunkId> kept_chunk_ids) {
   const ClusterState& state = term.GetContext().GetState();
   const proto::BackupProgress& backup = state.GetBackupHolds().GetProgress();
-  const bool is_backup_finished = backup.finished_log_index() == backup.start_log_index();
   bool may_be_in_backup = false;
   uint64_t held_bytes = term.GetParityCensus().GetTotals().held_bytes;
   for (const Stripe* stripe : stripes) {
@@ -56,7 +55,7 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
       return std::ranges::count(kept_chunk_ids, id) == 0;
     });
     may_be_in_backup |=
-        !is_backup_finished || stripe->commit_log_index <= backup.stored_log_index() ||
+        state.GetBackupHolds().MayContainCommand(stripe->commit_log_index) ||
         (loses_member && backup.start_log_index() != 0 &&
          term.GetTracker().GetStripeOutages().CountAbsentMembers(stripe->stripe_id) == 0);
     for (const ChunkId chunk_id : stripe->chunk_ids) {

@@ -34,6 +34,12 @@ class BackupHolds {
   // Returns the start of the last finished backup, or zero. Level 1 forgets it at the next start.
   int64_t GetLastBackupUnixMs() const;
 
+  // False if the latest backup, and any that is being taken, ends before `log_index`.
+  bool MayContainCommand(LogIndex log_index) const {
+    return progress_.finished_log_index() != progress_.start_log_index() ||
+           log_index <= progress_.stored_log_index();
+  }
+
   // A lost history may have taken the first backup, up to `epoch_start_unix_ms`. Does nothing if
   // that is zero and no backup has ever been started.
   void HoldChunk(ChunkId chunk_id, int64_t epoch_start_unix_ms);

@@ -38,6 +38,7 @@ void ClusterState::CollectChunks() {
     TeamId owner = chunks_.GetOwner(chunk_id);
     if (owner == kStripeOwner) owner = kAdministratorTeamId;
     unconfirmed_chunks_.erase(chunk_id);
+    retired_stripes_.RemoveStripeOfParity(chunk_id);
     chunks_.RemoveChunk(chunk_id);
     for (const Replica& replica : replicas) {
       const bool is_stored = replica.state != ReplicaState::kMissing;

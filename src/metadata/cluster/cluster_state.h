@@ -18,6 +18,7 @@
 #include "metadata/cluster/chunk_table.h"
 #include "metadata/cluster/deletion_ledger.h"
 #include "metadata/cluster/proposer_history.h"
+#include "metadata/cluster/retired_stripes.h"
 #include "metadata/cluster/server_table.h"
 #include "metadata/cluster/stripe_table.h"
 #include "paxos/state_machine.h"
@@ -122,6 +123,8 @@ class ClusterState {
   const ServerTable& GetServers() const { return servers_; }
   const ChunkTable& GetChunks() const { return chunks_; }
   const StripeTable& GetStripes() const { return stripes_; }
+  // Lacks those that were retired below feature level 5, before the state was loaded.
+  const RetiredStripes& GetRetiredStripes() const { return retired_stripes_; }
 
   // True if StartStripe accepts `chunk_id` as a data member. It may have parity already.
   bool IsEncodable(ChunkId chunk_id) const;
@@ -229,7 +232,7 @@ class ClusterState {
   Stripe ExtractStripe(StripeId stripe_id);
   std::vector<std::pair<ChunkId, DiskIndex>> ListStagingReplicas(const Stripe& stripe) const;
   void HoldStripeForBackup(const Stripe& stripe);
-  // Aborts or removes the stripe, and makes its members collection candidates.
+  // Aborts, removes or retires the stripe, and makes its members collection candidates.
   void DropStripe(StripeId stripe_id);
   // `chunk_id` has no reference and no hold. Drops each of its stripes in which all data members
   // are now vacant. Returns false if the chunk was in no stripe.
@@ -282,6 +285,7 @@ class ClusterState {
   ServerTable servers_;
   ChunkTable chunks_;
   StripeTable stripes_;
+  RetiredStripes retired_stripes_;
   absl::btree_map<ChunkId, SessionId> open_chunks_;
   absl::btree_set<ChunkId> unconfirmed_chunks_;
   absl::btree_map<LogIndex, proto::StartRepair> repair_tasks_;

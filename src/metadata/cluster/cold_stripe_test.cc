@@ -187,6 +187,32 @@ TEST_F(ColdStripeTest, Level5ReleasesAMemberOnlyWithThreeHealthyCopiesAndAnother
   EXPECT_OK(RemoveStripe(standard, "healthy_disk_ids: [1, 2, 3]"));
 }
 
+TEST_F(ColdStripeTest, ReplacedStripeIsRetiredWhileItsParityIsHeld) {
+  const auto replace_stripe = [&] {
+    const Stripe stripe = StartStripe({chunk_ids_[0]}).value();
+    EXPECT_OK(CommitStripe(stripe));
+    return stripe;
+  };
+  const auto count_stripes = [&] {
+    return state_.GetRetiredStripes().ListStripesOfChunk(chunk_ids_[0]).size();
+  };
+  replace_stripe();
+  const Stripe stripe = replace_stripe();
+  ASSERT_OK(Apply("raise_feature_level {feature_level: 5}"));
+  replace_stripe();
+  EXPECT_EQ(count_stripes(), 2U);
+
+  ReloadState();
+  ASSERT_EQ(count_stripes(), 1U);
+  EXPECT_EQ(state_.GetRetiredStripes().ListStripesOfChunk(chunk_ids_[0]).front()->chunk_ids,
+            stripe.chunk_ids);
+
+  for (const ChunkId chunk_id : stripe.GetParityChunkIds()) state_.ReleaseMemberHold(chunk_id);
+  state_.EndCommand();
+  EXPECT_EQ(count_stripes(), 0U);
+  EXPECT_TRUE(state_.GetRetiredStripes().GetPersistentStripes().empty());
+}
+
 TEST_F(ColdStripeTest, Level5DividesAStripeOnlyInOneCommitAndHoldsItsMembers) {
   ASSERT_OK(Apply("raise_feature_level {feature_level: 5}"));
   ASSERT_OK(CommitStripe(StartStripe({chunk_ids_[0], chunk_ids_[1]}).value()));

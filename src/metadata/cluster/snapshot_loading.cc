@@ -129,8 +129,7 @@ bool AreMembersValid(const Stripe& stripe, const ChunkTable& chunks, const Strip
   });
 }
 
-absl::StatusOr<Stripe> DecodeStripe(const proto::StripeRecord& record, const ChunkTable& chunks,
-                                    const StripeTable& stripes) {
+absl::StatusOr<Stripe> DecodeStripe(const proto::StripeRecord& record) {
   absl::StatusOr<Stripe> stripe =
       MakeStripe(record.stripe_id(), record.code(), record.data_chunk_ids_size(),
                  record.parity_chunk_ids_size());
@@ -142,9 +141,8 @@ absl::StatusOr<Stripe> DecodeStripe(const proto::StripeRecord& record, const Chu
   if (record.has_vacancy_unix_ms()) stripe->vacancy_unix_ms = record.vacancy_unix_ms();
   stripe->staging_disk_ids.assign(record.staging_disk_ids().begin(),
                                   record.staging_disk_ids().end());
-  if (record.stripe_id() == 0 || stripes.FindStripe(record.stripe_id()) != nullptr ||
-      stripe->staging_disk_ids.size() != (stripe->IsPending() ? stripe->parity_count : 0) ||
-      !AreMembersValid(*stripe, chunks, stripes)) {
+  if (record.stripe_id() == 0 ||
+      stripe->staging_disk_ids.size() != (stripe->IsPending() ? stripe->parity_count : 0)) {
     return MakeMalformedError("stripe");
   }
   return stripe;
@@ -230,8 +228,16 @@ absl::Status ClusterState::LoadSnapshotRecord(std::string_view bytes) {
     member_holds_.SetHold(hold.chunk_id(), {hold.log_index(), hold.backup_unix_ms()});
   }
   for (const proto::StripeRecord& stripe_record : record.stripes()) {
-    ASSIGN_OR_RETURN(Stripe stripe, DecodeStripe(stripe_record, chunks_, stripes_));
+    ASSIGN_OR_RETURN(Stripe stripe, DecodeStripe(stripe_record));
+    if (stripes_.FindStripe(stripe.stripe_id) != nullptr ||
+        !AreMembersValid(stripe, chunks_, stripes_)) {
+      return MakeMalformedError("stripe");
+    }
     AddStripe(std::move(stripe));
+  }
+  for (const proto::StripeRecord& stripe_record : record.retired_stripes()) {
+    ASSIGN_OR_RETURN(Stripe stripe, DecodeStripe(stripe_record));
+    retired_stripes_.AddStripe(std::move(stripe), /*is_persistent=*/true);
   }
   return absl::OkStatus();
 }

@@ -217,6 +217,10 @@ std::unique_ptr<SnapshotReader> ClusterState::CreateSnapshotReader() {
                    [](size_t /*shard_index*/, const auto& entry, Record& record) {
                      EncodeStripe(entry.second, *record.add_stripes());
                    });
+  reader->AddCopy(kLargeElementBatchSize, retired_stripes_.GetPersistentStripes(),
+                  [](const auto& entry, Record& record) {
+                    EncodeStripe(*entry.second, *record.add_retired_stripes());
+                  });
   return reader;
 }
 

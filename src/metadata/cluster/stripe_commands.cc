@@ -368,6 +368,9 @@ void ClusterState::DropStripe(StripeId stripe_id) {
     collection_candidates_.push_back(chunk_id);
     NotifyChunkChanged(chunk_id);
   }
+  const ChunkId parity_id = stripe.chunk_ids.back();
+  if (backup_holds_.IsHeld(parity_id) || member_holds_.IsHeld(parity_id))
+    retired_stripes_.AddStripe(stripe, /*is_persistent=*/HasFeatureLevel(kFeatureLevel5));
 }
 
 bool ClusterState::VacateStripeMember(ChunkId chunk_id) {

@@ -99,6 +99,19 @@ class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterf
     }));
   }
 
+  // Drains each rack in turn, and requires `check_spread` after each drain.
+  void DrainRacks(const std::function<absl::Status()>& check_spread) {
+    for (size_t index = 0; index < options_.rack_count; ++index) {
+      proto::DrainRequest request;
+      request.set_target(SimulatedCluster::GetRackName(index));
+      ASSERT_TRUE(WaitUntil([&] { return Drain(request.target())->remaining_replicas() == 0; }))
+          << Drain(request.target())->ShortDebugString();
+      ASSERT_OK(check_spread());
+      request.set_is_cancellation(true);
+      ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+    }
+  }
+
   void ExpectFiles() {
     for (const std::string& path : chunk_ids_ | std::views::keys)
       EXPECT_TRUE(ReadText(path) == content_.GetView()) << path;
@@ -477,6 +490,54 @@ TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossAClassChangeAndAPurg
   for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
   CreateBackup("next");
   EXPECT_TRUE(WaitUntil([&] { return ListReplicas(SelectNodes()).empty(); }));
+}
+
+TEST_P(StripeReleaseTest, DrainsKeepTheLimitsOfTheReplacedColdStripeOfTheBackup) {
+  // Without one rack, the stripe of the backup needs every server.
+  options_.rack_count = 7;
+  StartWithColdFiles(12);
+  CreateBackup();
+  const Stripe stripe = *FindColdStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 6; index < 12; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitForConversion());
+  ASSERT_EQ(GetState().GetStripes().FindStripe(stripe.stripe_id), nullptr);
+  RestartLeader();
+
+  DrainRacks([&] {
+    for (const Stripe* checked_stripe : {&stripe, FindColdStripe(chunk_ids_[GetPath(0)])}) {
+      DiskList disks;
+      for (const ChunkId chunk_id : checked_stripe->chunk_ids)
+        disks.push_back(DiskIndex{GetState().GetChunks().GetReplicas(chunk_id).front().disk_index});
+      RETURN_IF_ERROR(ValidateColdSpread(GetState().GetServers(), *checked_stripe, disks));
+    }
+    return absl::OkStatus();
+  });
+
+  CreateBackup("next");
+  EXPECT_TRUE(WaitUntil([&] {
+    return GetState().GetRetiredStripes().ListStripesOfChunk(chunk_ids_[GetPath(0)]).empty();
+  }));
+}
+
+TEST_P(StripeReleaseTest, DrainsKeepTheSpreadOfTheReplacedStandardStripeOfTheBackup) {
+  options_.rack_count = 4;
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 2; index < 16; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetVacancies().empty(); }));
+
+  DrainRacks([&] {
+    std::map<std::set<std::string>, size_t> member_counts;
+    for (const ChunkId chunk_id : stripe.chunk_ids) {
+      std::set<std::string> names;
+      for (const Replica replica : GetState().GetChunks().GetReplicas(chunk_id))
+        names.insert(GetState().GetServers().GetServerOfDisk(replica.disk_index).name);
+      if (++member_counts[names] > stripe.parity_count)
+        return absl::InternalError("the loss of three servers leaves the stripe undecodable");
+    }
+    return absl::OkStatus();
+  });
 }
 
 TEST_P(StripeReleaseTest, ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup) {

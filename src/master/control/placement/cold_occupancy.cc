@@ -18,8 +18,13 @@ ColdExcess ColdOccupancy::ComputeExcess(DiskIndex disk) const {
   const auto get_excess = [](size_t count, size_t limit) {
     return limit == 0 || count < limit ? 0 : count + 1 - limit;
   };
+  size_t retired_count = 0;
+  for (const ColdOccupancy& stripe : retired_stripes_) {
+    const ColdExcess excess = stripe.ComputeExcess(disk);
+    retired_count += excess.server_count + excess.zone_count + excess.rack_count;
+  }
   return {server_count, get_excess(zone_count, max_members_per_zone_),
-          get_excess(rack_count, max_members_per_rack_)};
+          get_excess(rack_count, max_members_per_rack_), retired_count};
 }
 
 }  // namespace rackfs

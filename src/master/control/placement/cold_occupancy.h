@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "master/control/placement/disk_catalog.h"
@@ -15,6 +16,8 @@ struct ColdExcess {
   size_t server_count = 0;
   size_t zone_count = 0;
   size_t rack_count = 0;
+  // The sum of these three in the retired stripes of the member.
+  size_t retired_count = 0;
 };
 
 // The disks that some members of a cold stripe occupy. Unlike ColdLayout, it also ranks the disks
@@ -31,6 +34,9 @@ class ColdOccupancy {
         max_members_per_zone_(max_members_per_zone) {}
 
   void AddDisk(DiskIndex disk) { disks_.push_back(disk); }
+  void AddRetiredStripe(ColdOccupancy occupancy) {
+    retired_stripes_.push_back(std::move(occupancy));
+  }
 
   ColdExcess ComputeExcess(DiskIndex disk) const;
   bool AllowsDisk(DiskIndex disk) const { return ComputeExcess(disk) == ColdExcess(); }
@@ -40,6 +46,7 @@ class ColdOccupancy {
   size_t max_members_per_rack_;
   size_t max_members_per_zone_;
   std::vector<DiskIndex> disks_;
+  std::vector<ColdOccupancy> retired_stripes_;
 };
 
 }  // namespace rackfs

@@ -28,6 +28,17 @@ bool SurvivesLoss(std::span<const ServerSet> other_members, const ServerSet& ser
          }) < static_cast<ptrdiff_t>(kStripeParityCount);
 }
 
+// Returns those of `candidates` that leave a member on `kept_disks` without a position in `layout`,
+// unless all do.
+DiskList FindColdConflicts(const ColdLayout& layout, const DiskList& kept_disks,
+                           const DiskList& candidates) {
+  if (layout.AllowsMember(kept_disks)) return {};
+  DiskList conflicts;
+  std::ranges::copy_if(candidates, std::back_inserter(conflicts),
+                       [&](DiskIndex disk) { return !layout.AllowsMember({&disk, 1}); });
+  return conflicts.size() < candidates.size() ? conflicts : DiskList();
+}
+
 }  // namespace
 
 Task<> StripeSpreadTracker::Run() {
@@ -76,20 +87,26 @@ DiskList StripeSpreadTracker::FindConflicts(ChunkId chunk_id, const DiskList& ke
     return conflicts;
   }
   if (candidates.size() < 2) return {};
-  DiskList conflicts;
-  DiskList other_disks;
-  const ColdLayout cold_layout = GetColdLayout(chunk_id);
-  const bool has_cold_position = cold_layout.AllowsMember(kept_disks);
-  for (const DiskIndex disk : candidates) {
-    (has_cold_position || cold_layout.AllowsMember({&disk, 1}) ? other_disks : conflicts)
-        .push_back(disk);
+  StripeList stripes = ListRetiredStripes(chunk_id);
+  for (const auto storage_class : {proto::STORAGE_CLASS_STANDARD, proto::STORAGE_CLASS_COLD}) {
+    const Stripe* stripe =
+        context_.GetState().GetStripes().FindCommittedStripe(chunk_id, storage_class);
+    if (stripe != nullptr) stripes.insert(stripes.begin(), stripe);
   }
-  if (other_disks.empty()) other_disks.swap(conflicts);
-  if (const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id)) {
-    std::ranges::copy(FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
-                                          GetCapacity().GetTargetSpread(stripe->chunk_ids.size()),
-                                          kept_disks, other_disks),
-                      std::back_inserter(conflicts));
+  // Each stripe chooses among the disks that the earlier ones have left.
+  DiskList conflicts;
+  DiskList other_disks = candidates;
+  for (const Stripe* stripe : stripes) {
+    const DiskList stripe_conflicts =
+        stripe->IsCold()
+            ? FindColdConflicts(BuildColdLayout(*stripe, {chunk_id}), kept_disks, other_disks)
+            : FindSpreadConflicts(context_.GetCatalog(), GetOccupancy(*stripe, chunk_id),
+                                  GetCapacity().GetTargetSpread(stripe->chunk_ids.size()),
+                                  kept_disks, other_disks);
+    for (const DiskIndex disk : stripe_conflicts) {
+      conflicts.push_back(disk);
+      other_disks.erase(std::ranges::find(other_disks, disk));
+    }
   }
   return conflicts;
 }
@@ -106,15 +123,15 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
   const uint64_t first_key = HashReplica(chunk_id, 0);
   std::optional<DiskIndex> best_disk;
   std::tuple<ColdExcess, bool> best_cost;
-  // In case that few disks are allowed, evenly spaced ones follow, which in a small cluster are
-  // all.
-  const size_t spaced_count = std::min(disks.size(), kMaxSpacedDiskCount);
-  const uint64_t first_index = context_.runtime.GetRandomBelow(disks.size() + 1);
-  for (size_t count = 0; !disks.empty() && count < kDestinationsPerSource + spaced_count; ++count) {
-    const uint64_t index = count < kDestinationsPerSource
-                               ? HashReplica(source, (first_key + count) % kDestinationsPerSource)
-                               : first_index + count * disks.size() / spaced_count;
-    const DiskIndex disk = disks[index % disks.size()];
+  // These follow in case that few disks are allowed.
+  const DiskList samples = SampleWritableDisks();
+  for (size_t count = 0; !disks.empty() && count < kDestinationsPerSource + samples.size();
+       ++count) {
+    const DiskIndex disk =
+        count < kDestinationsPerSource
+            ? disks[HashReplica(source, (first_key + count) % kDestinationsPerSource) %
+                    disks.size()]
+            : samples[count % samples.size()];
     const std::tuple cost(occupancy.ComputeExcess(disk),
                           disk == avoided_disk || catalog.GetDisk(disk).is_slow);
     if (best_disk && cost >= best_cost) continue;
@@ -128,12 +145,56 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
 
 bool StripeSpreadTracker::WeakensSpread(ChunkId chunk_id, DiskIndex source,
                                         DiskIndex destination) const {
+  return std::ranges::any_of(ListColdStripes(chunk_id), [&](const Stripe* stripe) {
+    const ColdExcess excess = ComputeColdExcess(*stripe, chunk_id, destination);
+    return excess != ColdExcess() && excess > ComputeColdExcess(*stripe, chunk_id, source);
+  });
+}
+
+ColdExcess StripeSpreadTracker::ComputeColdExcess(const Stripe& stripe, ChunkId chunk_id,
+                                                  DiskIndex disk) const {
   // The occupancy fixes each member on one replica, although another may leave room.
-  const ColdLayout layout = GetColdLayout(chunk_id);
-  if (layout.AllowsMember({&destination, 1})) return false;
+  if (BuildColdLayout(stripe, {chunk_id}).AllowsMember({&disk, 1})) return {};
+  return BuildColdOccupancy(stripe, {chunk_id}).ComputeExcess(disk);
+}
+
+std::optional<std::pair<ChunkId, ReplicaMove>> StripeSpreadTracker::PlanDisplacement(
+    ChunkId chunk_id) {
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  if (stripe == nullptr || ListColdStripes(chunk_id).size() < 2) return std::nullopt;
+  const DiskList disks = SampleWritableDisks();
   const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
-  return layout.AllowsMember({&source, 1}) ||
-         occupancy.ComputeExcess(destination) > occupancy.ComputeExcess(source);
+  // Unlike the chunk, the parity of its current stripe is in no other.
+  for (const ChunkId parity_id : stripe->GetParityChunkIds()) {
+    const DiskList sources = ListGoodDisks(context_, parity_id);
+    if (sources.size() != 1 || copy_destinations_.contains(parity_id)) continue;
+    const ColdOccupancy others = BuildColdOccupancy(*stripe, {chunk_id, parity_id});
+    const auto position = std::ranges::find_if(disks, [&](DiskIndex disk) {
+      const ColdExcess excess = occupancy.ComputeExcess(disk);
+      return excess != ColdExcess() && excess.retired_count == 0 && others.AllowsDisk(disk);
+    });
+    if (position == disks.end()) continue;
+    // The parity must keep the limits both before and after the chunk has moved.
+    const ColdOccupancy before = BuildColdOccupancy(*stripe, {parity_id});
+    ColdOccupancy after = others;
+    after.AddDisk(*position);
+    for (const DiskIndex disk : disks) {
+      if (!before.AllowsDisk(disk) || !after.AllowsDisk(disk)) continue;
+      RecordCopy(parity_id, disk);
+      return std::pair(parity_id, ReplicaMove{sources.front(), disk});
+    }
+  }
+  return std::nullopt;
+}
+
+DiskList StripeSpreadTracker::SampleWritableDisks() const {
+  const std::vector<DiskIndex>& disks = context_.GetCatalog().GetWritableDisks();
+  DiskList samples(std::min(disks.size(), kMaxSpacedDiskCount));
+  const uint64_t first_index = context_.runtime.GetRandomBelow(disks.size() + 1);
+  for (size_t index = 0; index < samples.size(); ++index)
+    samples[index] = disks[(first_index + index * disks.size() / samples.size()) % disks.size()];
+  return samples;
 }
 
 void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const {
@@ -142,15 +203,14 @@ void StripeSpreadTracker::SortReplicas(ChunkId chunk_id, ReplicaList& replicas) 
            context_.GetCatalog().GetDisk(replica.disk_index).IsInService();
   };
   if (std::ranges::count_if(replicas, is_keepable) < 2) return;
-  const ColdOccupancy occupancy = GetColdOccupancy(chunk_id);
-  const ColdLayout layout = GetColdLayout(chunk_id);
+  const StripeList stripes = ListColdStripes(chunk_id);
   // Among equals the newest stays, because it may be the result of a move.
   std::ranges::reverse(replicas);
   auto* best = std::ranges::min_element(replicas, {}, [&](Replica replica) {
-    const DiskIndex disk = replica.disk_index;
-    return std::pair(!is_keepable(replica), layout.AllowsMember({&disk, 1})
-                                                ? ColdExcess()
-                                                : occupancy.ComputeExcess(disk));
+    std::vector<ColdExcess> excesses;
+    for (const Stripe* stripe : stripes)
+      excesses.push_back(ComputeColdExcess(*stripe, chunk_id, replica.disk_index));
+    return std::pair(!is_keepable(replica), std::move(excesses));
   });
   std::rotate(replicas.begin(), best, best + 1);
 }
@@ -164,14 +224,18 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
   const ColdLayout cold_layout = GetColdLayout(chunk_id);
   const std::vector<ServerSet> healthy_members =
       stripe ? ListHealthyServerSets(*stripe, chunk_id) : std::vector<ServerSet>();
+  const StripeList retired_stripes = ListRetiredStripes(chunk_id);
   return *std::ranges::max_element(choices, {}, [&](const DiskList& disks) {
     const ServerSet servers = GetServerSet(context_.GetCatalog(), disks);
     const StripeSpread spread = std::min(occupancy.RateMember(servers), target);
     const bool is_decodable = SurvivesLoss(healthy_members, servers);
     // The single copies of a cold stripe depend on the position of each member.
     const bool has_cold_position = cold_layout.AllowsMember(disks);
+    std::vector<StripeSpread> retired_spreads;
+    for (const Stripe* retired_stripe : retired_stripes)
+      retired_spreads.push_back(RateMember(*retired_stripe, chunk_id, disks));
     if (ends_move || spread == target)
-      return std::tuple(has_cold_position, is_decodable, spread, LogIndex{0});
+      return std::tuple(has_cold_position, is_decodable, spread, retired_spreads, LogIndex{0});
     // Other members with a surplus count on all their servers, which can make every choice appear
     // weak. The stripe had its spread before the latest return of a server.
     LogIndex latest_index = 0;
@@ -179,7 +243,7 @@ DiskList StripeSpreadTracker::ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
       latest_index = std::max(latest_index,
                               context_.GetServers().GetServerOfDisk(disk).registration_log_index);
     }
-    return std::tuple(has_cold_position, is_decodable, spread, ~latest_index);
+    return std::tuple(has_cold_position, is_decodable, spread, retired_spreads, ~latest_index);
   });
 }
 
@@ -188,6 +252,8 @@ void StripeSpreadTracker::RecordTrim(ChunkId chunk_id, const DiskList& kept_disk
 }
 
 ReplicaList StripeSpreadTracker::ListKeptReplicas(ChunkId chunk_id) const {
+  // A retired stripe does not pin its members.
+  if (context_.GetChunks().FindChunk(chunk_id) == nullptr) return {};
   ReplicaList replicas = context_.GetChunks().GetReplicas(chunk_id);
   if (const auto trim = trims_.find(chunk_id); trim != trims_.end()) {
     const auto is_trimmed = [&](Replica replica) {
@@ -214,31 +280,81 @@ std::vector<ServerSet> StripeSpreadTracker::ListHealthyServerSets(const Stripe& 
 bool StripeSpreadTracker::IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const {
   const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
   return record != nullptr && (record->is_single_copy || kept_disks.empty()) &&
-         context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD);
+         (record->is_single_copy ||
+          context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD));
+}
+
+StripeList StripeSpreadTracker::ListRetiredStripes(ChunkId chunk_id) const {
+  const ClusterState& state = context_.GetState();
+  StripeList stripes;
+  for (const Stripe* stripe : state.GetRetiredStripes().ListStripesOfChunk(chunk_id)) {
+    if (state.GetBackupHolds().MayContainCommand(stripe->commit_log_index) ||
+        stripe->commit_log_index <= state.GetEpochStartLogIndex() ||
+        state.GetMemberHolds().IsHeld(stripe->chunk_ids.back())) {
+      stripes.push_back(stripe);
+    }
+  }
+  return stripes;
+}
+
+StripeList StripeSpreadTracker::ListColdStripes(ChunkId chunk_id) const {
+  StripeList stripes;
+  const Stripe* stripe =
+      context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
+  if (stripe != nullptr) stripes.push_back(stripe);
+  std::ranges::copy_if(ListRetiredStripes(chunk_id), std::back_inserter(stripes), &Stripe::IsCold);
+  return stripes;
+}
+
+StripeSpread StripeSpreadTracker::RateMember(const Stripe& stripe, ChunkId chunk_id,
+                                             const DiskList& disks) const {
+  if (stripe.IsCold()) {
+    return BuildColdLayout(stripe, {chunk_id}).AllowsMember(disks) ? StripeSpread::kDistinctServers
+                                                                   : StripeSpread::kNone;
+  }
+  return std::min(
+      GetOccupancy(stripe, chunk_id).RateMember(GetServerSet(context_.GetCatalog(), disks)),
+      GetCapacity().GetTargetSpread(stripe.chunk_ids.size()));
 }
 
 ColdOccupancy StripeSpreadTracker::GetColdOccupancy(ChunkId chunk_id) const {
-  const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe =
       context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
-  if (stripe == nullptr) return {catalog, 0, 0};
+  ColdOccupancy occupancy = stripe != nullptr ? BuildColdOccupancy(*stripe, {chunk_id})
+                                              : ColdOccupancy(context_.GetCatalog(), 0, 0);
+  for (const Stripe* retired_stripe : ListRetiredStripes(chunk_id)) {
+    if (retired_stripe->IsCold())
+      occupancy.AddRetiredStripe(BuildColdOccupancy(*retired_stripe, {chunk_id}));
+  }
+  return occupancy;
+}
+
+ColdOccupancy StripeSpreadTracker::BuildColdOccupancy(
+    const Stripe& stripe, std::initializer_list<ChunkId> omitted_ids) const {
   DiskList disks;
-  const ColdLayout layout = GetColdLayout(chunk_id, &disks);
+  const ColdLayout layout = BuildColdLayout(stripe, omitted_ids, &disks);
   for (size_t index = 0; index < layout.GetMemberCount(); ++index)
     disks.push_back(layout.GetDisk(index));
-  ColdOccupancy occupancy(catalog, stripe->max_members_per_rack, stripe->max_members_per_zone);
+  ColdOccupancy occupancy(context_.GetCatalog(), stripe.max_members_per_rack,
+                          stripe.max_members_per_zone);
   for (const DiskIndex disk : disks) occupancy.AddDisk(disk);
   return occupancy;
 }
 
-ColdLayout StripeSpreadTracker::GetColdLayout(ChunkId chunk_id, DiskList* excess_disks) const {
-  const DiskCatalog& catalog = context_.GetCatalog();
+ColdLayout StripeSpreadTracker::GetColdLayout(ChunkId chunk_id) const {
   const Stripe* stripe =
       context_.GetState().GetStripes().FindCommittedStripe(chunk_id, proto::STORAGE_CLASS_COLD);
-  if (stripe == nullptr) return {catalog, SIZE_MAX, 0};
+  if (stripe == nullptr) return {context_.GetCatalog(), SIZE_MAX, 0};
+  return BuildColdLayout(*stripe, {chunk_id});
+}
+
+ColdLayout StripeSpreadTracker::BuildColdLayout(const Stripe& stripe,
+                                                std::initializer_list<ChunkId> omitted_ids,
+                                                DiskList* excess_disks) const {
+  const DiskCatalog& catalog = context_.GetCatalog();
   std::vector<DiskList> members;
-  for (const ChunkId member_id : stripe->chunk_ids) {
-    if (member_id == chunk_id) continue;
+  for (const ChunkId member_id : stripe.chunk_ids) {
+    if (std::ranges::count(omitted_ids, member_id) != 0) continue;
     DiskList disks;
     for (const Replica& replica : ListKeptReplicas(member_id)) {
       // A bad replica is repaired in place.
@@ -256,7 +372,7 @@ ColdLayout StripeSpreadTracker::GetColdLayout(ChunkId chunk_id, DiskList* excess
   // A member with several replicas counts with one, which leaves room for the others.
   std::ranges::sort(members, {},
                     [](const DiskList& disks) { return std::pair(disks.size(), disks.front()); });
-  ColdLayout layout(catalog, *stripe);
+  ColdLayout layout(catalog, stripe);
   for (const DiskList& disks : members) {
     if (!layout.AddMember(disks) && excess_disks != nullptr) excess_disks->push_back(disks.front());
   }
@@ -300,7 +416,10 @@ bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_dis
   if (IsColdCopy(chunk_id, kept_disks)) return GetColdOccupancy(chunk_id).AllowsDisk(destination);
   DiskList disks = kept_disks;
   disks.push_back(destination);
-  if (!GetColdLayout(chunk_id).AllowsMember(disks)) return false;
+  if (!GetColdLayout(chunk_id).AllowsMember(disks) ||
+      !KeepsRetiredSpread(chunk_id, kept_disks, destination)) {
+    return false;
+  }
   const DiskCatalog& catalog = context_.GetCatalog();
   const Stripe* stripe = context_.GetState().GetStripes().FindCommittedStripe(chunk_id);
   if (stripe == nullptr) return true;
@@ -313,6 +432,16 @@ bool StripeSpreadTracker::KeepsSpread(ChunkId chunk_id, const DiskList& kept_dis
   const std::vector<ServerSet> members = ListHealthyServerSets(*stripe, chunk_id);
   return SurvivesLoss(members, GetServerSet(catalog, disks)) ||
          !SurvivesLoss(members, GetServerSet(catalog, ListGoodDisks(context_, chunk_id)));
+}
+
+bool StripeSpreadTracker::KeepsRetiredSpread(ChunkId chunk_id, const DiskList& kept_disks,
+                                             DiskIndex destination) const {
+  DiskList disks = kept_disks;
+  disks.push_back(destination);
+  return std::ranges::all_of(ListRetiredStripes(chunk_id), [&](const Stripe* stripe) {
+    return RateMember(*stripe, chunk_id, disks) >=
+           RateMember(*stripe, chunk_id, ListGoodDisks(context_, chunk_id));
+  });
 }
 
 absl::Status StripeSpreadTracker::CheckReplacement(std::span<const ChunkId> data_chunk_ids,

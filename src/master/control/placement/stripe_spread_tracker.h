@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <initializer_list>
 #include <optional>
 
 #include <absl/container/btree_map.h>
@@ -36,6 +37,7 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
                                               std::optional<DiskIndex> avoided_disk) override;
   void ReleaseDestination(ChunkId chunk_id) override { copy_destinations_.erase(chunk_id); }
   bool WeakensSpread(ChunkId chunk_id, DiskIndex source, DiskIndex destination) const override;
+  std::optional<std::pair<ChunkId, ReplicaMove>> PlanDisplacement(ChunkId chunk_id) override;
   void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const override;
   DiskList ChooseKeptDisks(ChunkId chunk_id, bool ends_move,
                            std::span<const DiskList> choices) const override;
@@ -48,16 +50,20 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   // A dead replica counts until it has been replaced.
   StripeOccupancy GetOccupancy(const Stripe& stripe, ChunkId chunk_id) const;
 
-  // The disks of the other members of the chunk's cold stripe, including the destinations of their
-  // copies. Empty if it has no such stripe.
+  // The disks of the other members of the chunk's current and retired cold stripes, including the
+  // destinations of their copies. Empty if it has no such stripe.
   ColdOccupancy GetColdOccupancy(ChunkId chunk_id) const;
-  // The same for a chunk with several replicas, one of which needs a position. Appends a disk of
-  // each member without a position to `excess_disks`, unless that is null.
-  ColdLayout GetColdLayout(ChunkId chunk_id, DiskList* excess_disks = nullptr) const;
+  // The same, without retired stripes, for a chunk with several replicas, one of which needs a
+  // position.
+  ColdLayout GetColdLayout(ChunkId chunk_id) const;
 
   // True if a copy beside `kept_disks` on `destination` has the target spread of the chunk's
   // stripe, or the chunk has no stripe.
   bool KeepsSpread(ChunkId chunk_id, const DiskList& kept_disks, DiskIndex destination) const;
+
+  // True if such a copy, in place of the chunk's other replicas, weakens no retired stripe.
+  bool KeepsRetiredSpread(ChunkId chunk_id, const DiskList& kept_disks,
+                          DiskIndex destination) const;
 
   // Returns FailedPrecondition if a standard stripe of `data_chunk_ids` with `parity_disks` has
   // less spread than one that it replaces; see StripeShape::retained_spread. The chunks must exist.
@@ -78,6 +84,23 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   bool IsSpreadAwaited(StripeSpread spread) const;
 
  private:
+  // The retired stripes of the chunk that the latest backup or a lagging master may contain.
+  StripeList ListRetiredStripes(ChunkId chunk_id) const;
+  // The cold ones of these, preceded by the chunk's committed cold stripe.
+  StripeList ListColdStripes(ChunkId chunk_id) const;
+  // Returns how well a member on `disks` suits `stripe`, up to its target. A cold stripe has only
+  // the lowest and the highest spread.
+  StripeSpread RateMember(const Stripe& stripe, ChunkId chunk_id, const DiskList& disks) const;
+  // These two omit the members in `omitted_ids`. The second appends a disk of each member without a
+  // position to `excess_disks`, unless that is null.
+  ColdOccupancy BuildColdOccupancy(const Stripe& stripe,
+                                   std::initializer_list<ChunkId> omitted_ids) const;
+  ColdLayout BuildColdLayout(const Stripe& stripe, std::initializer_list<ChunkId> omitted_ids,
+                             DiskList* excess_disks = nullptr) const;
+  // Returns no excess if the other members of the cold `stripe` can leave room on `disk`.
+  ColdExcess ComputeColdExcess(const Stripe& stripe, ChunkId chunk_id, DiskIndex disk) const;
+  // Returns evenly spaced writable disks, which in a small cluster are all.
+  DiskList SampleWritableDisks() const;
   // True if the next replica of the chunk is the one that counts for its cold stripe.
   bool IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const;
   // Omits those that a proposed trim removes.

@@ -119,7 +119,8 @@ DiskList StripeSpreader::ListDestinations(ChunkId chunk_id, const DiskList& disk
   DiskList destinations;
   for (const DiskIndex disk : placement_.FindSubstituteCandidates(kept_disks)) {
     if (context_.GetCatalog().KeepsZones(kept_disks, source, disk) &&
-        (!needs_position || layout.AllowsMember({&disk, 1}))) {
+        (!needs_position || layout.AllowsMember({&disk, 1})) &&
+        spreads_.KeepsRetiredSpread(chunk_id, kept_disks, disk)) {
       destinations.push_back(disk);
     }
   }

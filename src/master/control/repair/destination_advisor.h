@@ -2,7 +2,9 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 
+#include "master/control/repair/chunk_assessment.h"
 #include "metadata/cluster/chunk_table.h"
 
 namespace rackfs {
@@ -35,8 +37,13 @@ class SingleCopyAdvisor {
   // The chunk is no longer to be copied. Ignores one without a reserved or recorded destination.
   virtual void ReleaseDestination(ChunkId chunk_id) = 0;
 
-  // True if the chunk would exceed the limits of its stripe further on `destination`.
+  // True if the chunk would exceed the limits of a current or retired stripe further
+  // on `destination`.
   virtual bool WeakensSpread(ChunkId chunk_id, DiskIndex source, DiskIndex destination) const = 0;
+
+  // For a chunk that no disk suits, returns the move of another member of its current stripe away
+  // from a position that the chunk's retired stripes allow. Reserves the destination of that move.
+  virtual std::optional<std::pair<ChunkId, ReplicaMove>> PlanDisplacement(ChunkId chunk_id) = 0;
 
   // Moves the replica that gives the stripe its best spread to the front.
   virtual void SortReplicas(ChunkId chunk_id, ReplicaList& replicas) const = 0;

@@ -153,7 +153,8 @@ void RedundancyTracker::EndTask(ChunkId chunk_id, std::optional<proto::ReplicaOu
 
 bool RedundancyTracker::ReserveTrim(ChunkId chunk_id, const DiskList& kept_disks) {
   if (context_.GetChunks().FindChunk(chunk_id) == nullptr ||
-      context_.GetState().GetStripes().ListStripesOfChunk(chunk_id).empty()) {
+      (context_.GetState().GetStripes().ListStripesOfChunk(chunk_id).empty() &&
+       context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id).empty())) {
     return true;
   }
   const std::optional<RepairRequest> request = ComputeAssessment(chunk_id).request;
@@ -374,6 +375,8 @@ void RedundancyTracker::PlaceSingleCopy(ChunkId chunk_id, std::optional<RepairRe
     return;
   }
   request.reset();
+  if (const auto displacement = advisor_.PlanDisplacement(chunk_id))
+    RequestMove(displacement->first, displacement->second);
 }
 
 Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record,
