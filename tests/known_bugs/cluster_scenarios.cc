@@ -63,6 +63,24 @@ TEST_F(UnchosenCommitTest, RecoveryAfterManyLaterLeaders) {
   RecordProperty("kept_count", client_.RunTask(client_.core->GetFileInfo("/acknowledged")).ok());
 }
 
+// RepeatedFaultTest.ServersInACrashLoopAreDrained passes with half of these crashes.
+TEST_F(ControlTest, CrashLoopBesideRestartsOfMasters) {
+  StartCluster(8);
+  const Nodes servers = SelectNodes("chunkserver0-");
+  const Nodes masters = SelectNodes("master");
+  ASSERT_FALSE(ListReplicas(servers).empty());
+  for (size_t index = 0; index < 60; ++index) {
+    CutPower(servers);
+    CutPower({masters[index % masters.size()]});
+    StartNodes({masters[index % masters.size()]});
+    GetWorld().RunFor(2s);
+    StartNodes(servers);
+    GetWorld().RunFor(500ms);
+  }
+  CutPower(servers);
+  RecordProperty("is_repaired", InvariantChecker(*cluster_, faults_).CheckFullRedundancy().ok());
+}
+
 TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
   options_.chunkservers_per_rack = 3;
   options_.use_encryption = false;

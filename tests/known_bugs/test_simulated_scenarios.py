@@ -134,3 +134,10 @@ def test_disk_with_errors_is_replaced_after_a_short_dead_timeout(measure_scenari
     """The copies take a fraction of the dead timeout."""
     count = measure_scenario("DiskReturnsErrors", "dead_timeout_count")
     check_promise(count <= 2, f"the repair ended after {count} dead timeouts")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_crash_loop_is_repaired_beside_restarts_of_masters(measure_scenario):
+    """Not strict, because the schedule decides which outages a master counts."""
+    is_repaired = measure_scenario("CrashLoopBesideRestartsOfMasters", "is_repaired")
+    check_promise(is_repaired == 1, "chunks still depend on the servers that keep crashing")
