@@ -25,6 +25,8 @@ A server whose connections carry that rate is busy, not slow, and is not measure
 - The loss of a rack made the 16 sources of each encoding late, and their checks all chose the few idle witnesses, whose links reached 46% during a repair (`DoesNotDelayRackRepairBeyondItsBound`).
   A silent server now explains a late transfer, the first measurement uses two connections instead of five, and a witness is used again only if there is no other.
 - With 0.75 s for the first measurement too, an isolated server still doubled a short compaction for 2 of 9 seeds.
+- One fast echo of 16 KiB cleared a link. On real processes it passed 20% packet loss by chance, where uploads took up to 22 s, and fitted into the burst of a 100 Mbit/s limit. A measured
+  payload now takes at least 8 ms at the target rate. The slowest of six uploads then took 3.9 and 4.1 s instead of about 1.2 s, and `status` named the server.
 - A rebuild kept its rates until the slow destination confirmed the cancellation, which added 6.6 to 15.6 s in simulation. The leader now abandons the call.
 
 **Jobs.** Encoding and compaction abandon a request once a disk that they need has become slow, and start again at once. The third attempt abandons nothing, so that a job also ends if every disk

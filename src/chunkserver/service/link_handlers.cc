@@ -16,6 +16,9 @@ constexpr uint32_t kEchoLane = 1000;
 constexpr uint64_t kMinPayloadBytes = kKiB;
 // Exceeds the largest packet of a jumbo frame.
 constexpr uint64_t kMinMeasuredBytes = 16 * kKiB;
+// A payload that takes less time at the target rate can pass a lossy link by chance, or fit into
+// the burst of a rate limit.
+constexpr Duration kMinMeasuredTime = 8ms;
 constexpr uint64_t kMaxPayloadBytes = 4 * kMiB;
 constexpr int kPayloadGrowthFactor = 4;
 // A pooled connection fails at once if it precedes a restart of the peer.
@@ -28,6 +31,8 @@ Task<absl::StatusOr<Message<proto::MeasureLinkResponse>>> MeasureLink(
     Message<proto::MeasureLinkRequest> request) {
   const TimePoint end_time =
       std::min(context.deadline, runtime.GetTime() + request.header.duration_ms() * 1ms);
+  const uint64_t min_measured_bytes = std::clamp<uint64_t>(
+      request.header.target_rate() / (1s / kMinMeasuredTime), kMinMeasuredBytes, kMaxPayloadBytes);
   Message<proto::MeasureLinkResponse> reply;
   // The first echo opens the connection.
   for (uint64_t payload_bytes = 0;
@@ -43,7 +48,7 @@ Task<absl::StatusOr<Message<proto::MeasureLinkResponse>>> MeasureLink(
       continue;
     }
     const Duration duration = runtime.GetTime() - start_time + 1us;
-    if (payload_bytes >= kMinMeasuredBytes) {
+    if (payload_bytes >= min_measured_bytes) {
       const double rate = static_cast<double>(payload_bytes) / ToSeconds(duration);
       reply.header.set_rate(std::max(reply.header.rate(), static_cast<uint64_t>(rate)));
     }
