@@ -77,6 +77,25 @@ def test_large_s3_copy_of_unnoticed_damage_replaces_nothing(cluster):
                   "the copy has replaced a readable object with an unreadable one")
 
 
+# Under load, the appends can pause for the time of a whole read.
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_s3_copy_computes_the_checksum_of_a_growing_file(cluster):
+    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1")
+    cluster.run_command("mkdir", "/bucket")
+    cluster.write_file("/bucket/part", bytes(range(256)) * (MIB // 16))
+    cluster.run_command("concat", *["/bucket/part"] * 32, "/bucket/log")
+
+    with Gateway(cluster) as gateway, ThreadPoolExecutor() as executor:
+        request = executor.submit(gateway.send_request, "PUT", "/bucket/copy", b"", {
+            "x-amz-copy-source": "/bucket/log", "x-amz-checksum-algorithm": "SHA256"})
+        while not request.done():
+            cluster.run_command("append", "-", "/bucket/log", stdin=b"line")
+        status, _ = request.result()
+
+    assert status in (200, 503)
+    check_promise(status == 200, "the gateway has read the source again after each append")
+
+
 def test_wrong_source_deletes_no_small_directory(shared_cluster, directory, tmp_path):
     trees = TreePair("get", shared_cluster, directory, tmp_path)
     trees.write_source({"photo": b"1"})
