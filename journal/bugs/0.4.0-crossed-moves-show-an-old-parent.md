@@ -13,7 +13,10 @@ The mounts had logged "revoking a directory that the kernel has not moved".
 **Fix.** The confirmation waits for the revocation, so a late one lets the delegation expire. The corrections in progress keep their own fence, which applies for as long as the delegation has expired.
 The mount's own rename of a directory with a second node waits for up to 10 s instead of 100 ms.
 
-**Test.** `test_late_probe_shows_no_old_parent` delays each probe with `strace`. Three of its four cases failed before.
+**Test.** `test_late_probe_shows_no_old_parent` delays each probe with `strace`. Three of its first four cases failed before.
+
+**A third gap** showed when that test failed on a loaded machine. The fence applies to a caller that holds the moved directory. If the revocation came between the caller's `..` and its inspection, `statx` of its descriptor
+failed with `EIO`, which counted as another file. It now counts as that directory. The test's delay of 1.5 s gives that order. The fence's end is also compared with the start of the check, whose queries can outlast it.
 
 **The same mistake.** On a mount to which no path leads, the revocation failed at once, the mount confirmed, and `..` led to the old parent for good. The revocation is now repeated until it succeeds or the kernel
 forgets the directory, so the delegation stays expired and the fence stays (`test_unreachable_mount_shows_no_old_parent`).

@@ -234,6 +234,8 @@ absl::StatusOr<std::vector<DirectoryTracker::Mismatch>> DirectoryTracker::FindMi
 }
 
 absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
+  // The queries can outlast a fence.
+  const TimePoint start_time = TimePoint::clock::now();
   if (HasExpired() && nodes_.HasSubdirectory(node_id)) {
     ASSIGN_OR_RETURN(const DirectoryChanges changes,
                      WaitForResult(client_.ListDirectoryChanges(GetRootId(), applied_version_)));
@@ -245,18 +247,18 @@ absl::Status DirectoryTracker::CheckNode(uint64_t node_id, pid_t thread_id) {
       ActivateFence(fence);
     }
   }
-  if (nodes_.GetState(node_id) == NodeTable::State::kRevoked || IsFenced(node_id, thread_id)) {
+  if (nodes_.GetState(node_id) == NodeTable::State::kRevoked ||
+      IsFenced(node_id, thread_id, start_time)) {
     return WithReason(absl::AbortedError("another client has moved a directory"),
                       ErrorReason::kFileChanged);
   }
   return absl::OkStatus();
 }
 
-bool DirectoryTracker::IsFenced(uint64_t node_id, pid_t thread_id) {
+bool DirectoryTracker::IsFenced(uint64_t node_id, pid_t thread_id, TimePoint start_time) {
   MutexLock lock(mutex_);
   ActivateFence(pending_fence_);
-  if (!active_fence_.ancestor_node_ids.contains(node_id) ||
-      TimePoint::clock::now() >= fence_end_time_) {
+  if (!active_fence_.ancestor_node_ids.contains(node_id) || start_time >= fence_end_time_) {
     return false;
   }
   std::set<uint64_t> file_ids = active_fence_.moved_file_ids;

@@ -96,7 +96,7 @@ class DirectoryTracker : public std::enable_shared_from_this<DirectoryTracker> {
   void ActivateFence(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Passes the previous `pending_fence_` to ActivateFence().
   void ReplacePendingFence(Fence fence);
-  bool IsFenced(uint64_t node_id, pid_t thread_id);
+  bool IsFenced(uint64_t node_id, pid_t thread_id, TimePoint start_time);
   std::set<uint64_t> ListFormerAncestors(const Mismatch& mismatch) const;
 
   Client& client_;

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <csignal>
 #include <filesystem>
 #include <future>
@@ -73,6 +74,7 @@ std::string ReadThreadFile(pid_t thread_id, const std::string& name) {
 }
 
 // Follows a link of /proc. AT_STATX_DONT_SYNC sends no request to the file system of its target.
+// Sets errno if it returns nullopt.
 std::optional<FileIdentity> IdentifyTarget(pid_t thread_id, const std::string& link_name) {
   struct statx attributes = {};
   if (statx(AT_FDCWD, GetThreadFilePath(thread_id, link_name).c_str(), AT_STATX_DONT_SYNC,
@@ -333,7 +335,9 @@ bool MayHoldDirectory(pid_t thread_id, dev_t device, std::set<uint64_t> inodes) 
     const std::optional<FileIdentity> current_directory = IdentifyTarget(thread_id, "cwd");
     return !current_directory || is_listed(current_directory) ||
            std::ranges::any_of(ListAllDescriptors(thread_id), [&](int descriptor) {
-             return is_listed(IdentifyTarget(thread_id, "fd/" + std::to_string(descriptor)));
+             const auto target = IdentifyTarget(thread_id, "fd/" + std::to_string(descriptor));
+             // The directory can have been revoked since the caller has left it through "..".
+             return target ? is_listed(target) : errno == EIO;
            });
   };
   return RunInspection(inspect).value_or(true);

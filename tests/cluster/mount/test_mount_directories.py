@@ -216,10 +216,10 @@ def test_mounts_that_move_each_others_directories_stay_current(mount, other_moun
 
 @pytest.mark.root
 @pytest.mark.parametrize("destination", ["tree/new", "outside"])
-@pytest.mark.parametrize("delay_ms", [600, 2500])
+@pytest.mark.parametrize("delay_ms", [600, 1500, 2500])
 def test_late_probe_shows_no_old_parent(shared_cluster, directory, mount, tmp_path, delay_ms,
                                         destination):
-    """Each probe begins with close_range(). With the longer delay, the delegation expires."""
+    """Each probe and inspection begins with close_range(). The longer delays cause an expiry."""
     for path in ("tree/work", "tree/new", "outside"):
         (mount / path).mkdir(parents=True)
     client = create_injected_client(shared_cluster, tmp_path / "trace",
