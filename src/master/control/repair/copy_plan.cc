@@ -26,7 +26,7 @@ constexpr double kMinBytesPerSecond = 160 * kKiB;
 // less disk time than a longer repair does. The time bound allows kEvenSpreadFactor times an even
 // spread, and the time of one copy. A plan uses that, less a margin for late copies.
 constexpr double kEvenSpreadFactor = 1.25;
-constexpr double kUsedCopyTimeFraction = 0.25;
+constexpr double kUsedCopyTimeFraction = 0.7;
 constexpr double kOverheadSeconds = 1.5;
 // Later tasks would take that disk time, so such a plan also keeps short chunks down to this rate.
 constexpr double kMinShortRateFraction = 1.0 / 48;
