@@ -14,14 +14,28 @@ Simulated: `overload_benchmark 555 --file-mib 512 --seconds 90` (95 or 100 for t
 | The same with plans of six copy times | 154, 155 | 7.3 | 203, 181 | 926, 963 | 0, 27 |
 | A plan lasts 1.25 times the even spread | About 173 | 6.3 | 227, 210 | 1,123, 1,159 | 16, 20 |
 | Also half a copy time | About 170 | 6.1 | 230, 216 | 1,227, 1,188 | 12, 30 |
-| A quarter of one, and it keeps its short chunks (chosen) | 153, 154 | 5.7 | 195, 190 | 946, 1,082 | 0, 0 |
+| A quarter of one, and it keeps its short chunks | 153, 154 | 5.7 | 195, 190 | 946, 1,082 | 0, 0 |
 
 The two failed rows left the short chunks to later tasks, which took the released rate at once. At 555 MB/s both releases are at their limit: 0.4.0 refused 16 requests with seed 1, and the fix 77 with seed 7 and 2 with seed 8.
 
 **Wrong guess.** I suspected the earlier refusals of a disk with a long queue. That rule triggered none of the first refusals in five traced runs; most followed requests that were really 1 to 2 s late.
 
-**Fix.** A plan lasts at least 1.25 times an even spread over the disks at 25%, plus a quarter of a copy time, less 1.5 s. That is within the bound by construction. It changes nothing where links limit the repair, as in the test of N82.
+**Fix.** A plan lasts at least 1.25 times an even spread over the disks at 25%, plus 0.7 of a copy time, less 1.5 s. That is within the bound by construction. It changes nothing where links limit the repair, as in the test of N82.
 
-**Cost.** A short repair that the disks limit takes up to a quarter longer, as a long one does. The CPU time of small fetches remains.
+**Cost.** A short repair that the disks limit takes up to a quarter longer, as a long one does. Its fetches are smaller, and cost more CPU time.
 
 **Test.** `ShortRepairTest.LeavesClientsTheDiskTimeThatTheBoundAllows`.
+
+## Real processes
+
+[Six seeds](../../docs/performance.md#with-committed-stripes) of 4933d645, which had the last row of the table, alternated with 0.4.0. No run was discarded, and the host was contended in all. The run without a plan is inferred from its peak share of a link.
+
+| | 0.4.0 | 4933d645 |
+|---|---|---|
+| Median, ms | 224 to 253 | 202 to 243 |
+| Runs with a p99 above 1 s; with refusals; beyond the repair bound | 1; 1; 2 | 3; 2; 0 |
+| Repair, MB/s | 126 to 143 | 147 to 150; 136 in the one run without a plan |
+| Chunkservers' CPU, s/GiB | 7.2 to 8.4 | 9.1 to 10.0; 7.6 in that run |
+
+**So the regression is not shown to be gone.** The plans still ended 9 to 11 s before their bound. I then raised the quarter of a copy time to 0.7, which by arithmetic gives about 141 MB/s; that is not measured here.
+The run without a plan confirms that the CPU time is that of the plan's small fetches. Longer fetches would lose more of each one-second window, which the test of N82 cannot afford.

@@ -35,6 +35,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "reads_time_out_on_a_slow_last_replica.py",
     "rebuild_stays_on_a_slow_member.py",
     "stripe_with_three_lost_members_protects_no_other.py",
+    "tree_uploads_stall_another_team.py",
     "uploads_starve_repair.py",
 ]
 
