@@ -8,5 +8,8 @@
 
 **Fix.** A leader delays the refusals that an earlier attempt could contradict until its ballot is recorded, and its stamp names the proposers of the earlier entries. [The decision](../uncommitted-suffix.md) has the options and the cost.
 
+**A lead that was not reproduced.** A model that tested the change lost the last acknowledged `mkdir` in 1 of 35 recoveries from a killed leader, although a log file had its bytes. The followers can complete a commit before the leader's own write, and the first record
+of a segment counts only once the manifest names it. That survivor would thus never have stored the entry. The first version of the simulated test, which cut the power directly after the acknowledgement, failed for 2 of 20 seeds, probably for the same reason.
+
 **Tests.** `UnchosenCommitTest.RecoveryAppliesNoRefusedRequest` has its original timing again. `LeaderThatNoChunkserverHasRecordedRefusesNoRepeatedRequest` and `RecoveryKeepsAChosenSuffixAfterLaterLeaders` are new.
 The original script's mode `refused` requires a refusal while no chunkserver runs, which is the answer that the fix withholds, so it ends with an error of its harness.

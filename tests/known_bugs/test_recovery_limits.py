@@ -146,6 +146,26 @@ def test_key_stays_revoked_after_65_revocations_and_a_restore(cluster, tmp_path)
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_key_stays_revoked_after_the_restore_of_level_4(cluster, tmp_path):
+    cluster.program = [get_release_binary("0.4.0")]
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.run_command("team", "add", "video", "--client-config", tmp_path / "revoked")
+    [key_id] = cluster.get_report("team", "list", "video")[0]["key_ids"]
+    cluster.run_command(*get_backup_command(cluster))
+    cluster.stop_nodes()
+    cluster.program = [BINARY]
+    cluster.start_nodes()
+    cluster.run_command("wait-healthy", "--allow-write-outage")
+    cluster.run_command("raise-feature-level", "5")
+    cluster.run_command("team", "key", "revoke", "video", "--id", key_id)
+
+    restore_backup(cluster)
+
+    result = CommandLine(tmp_path / "revoked").try_command("ls", "/video")
+    check_promise(result.returncode != 0, "the revoked key is accepted")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_cluster_is_healthy_after_the_restore_of_expired_trash(cluster):
     cluster.start_nodes(*TOPOLOGY, settings={"gc.deletion_delay": "1s"})
     cluster.write_file("/file", b"content")
