@@ -14,7 +14,7 @@ computations, and `status` named no fault. Neither end of a late transfer can te
 and it with the other, until they reach an eighth of the bandwidth (at most 16 MB/s) or 0.25 s have passed. If one fails, new witnesses measure all four connections and their own for up to 0.75 s. The server is slow if
 they reach that rate, and both of its connections in one direction stay below it and below a quarter of theirs. A faulty witness spoils its own reference, so it condemns nobody. A slow server is measured again every 5 s.
 
-A server whose connections carry that rate is busy, not slow, and is not measured. Behind a busy uplink, the witnesses come from the same rack.
+A server whose connections [carry that rate](bugs/readers-hide-a-link-that-receives-slowly.md) is busy, not slow, and is not measured. Behind a busy uplink, the witnesses come from the same rack.
 
 **What failed.**
 

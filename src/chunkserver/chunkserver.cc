@@ -71,7 +71,7 @@ void PublishStatus(ServerContext& server) {
   server.link_load_monitor.SampleTraffic(
       server.runtime.GetTime(), GetTrafficBytes(server),
       std::min(estimate.host_share, server.options.bandwidth.rack_bandwidth));
-  heartbeat.set_is_link_busy(server.link_load_monitor.IsBusy());
+  heartbeat.set_is_link_busy(server.link_load_monitor.MayBeSaturated());
   heartbeat.set_is_uplink_busy(estimate.IsUplinkBusy());
   heartbeat.set_has_findings(server.findings.HasFindings());
   ReportStamps(server, heartbeat);

@@ -11,6 +11,11 @@ namespace {
 
 using Names = std::set<std::string>;
 
+Task<> ReadPeriodically(ClientNode reader) {
+  while ((co_await reader.core->ReadFile("/data/file")).ok())
+    co_await reader.process->GetRuntime().Sleep(125ms);
+}
+
 class LinkCheckTest : public ControlTest {
  protected:
   LinkCheckTest() { options_.master.chunk_bytes = 64 * kMiB; }
@@ -92,6 +97,26 @@ TEST_F(LinkCheckTest, SlowServerReceivesNoNewChunk) {
   for (const auto& extent : layout.extents) {
     for (const auto& replica : extent.replicas) EXPECT_NE(replica.server_name, node.GetName());
   }
+}
+
+TEST_F(LinkCheckTest, ReadersDoNotHideALinkThatReceivesSlowly) {
+  options_.chunkserver.cache_bytes = 0;
+  options_.bandwidth.host_bandwidth = 20'000'000;
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  ServerNode& node = cluster_->GetNode("chunkserver2-0");
+  node.host->GetInterface().ingress.bytes_per_second = 200'000;
+  const ClientNode reader = cluster_->StartClientInRack("reader", "rack2");
+  const uint64_t initial_bytes = node.host->GetInterface().egress.transferred_bytes;
+  const TimePoint start_time = GetWorld().GetTime();
+  reader.process->GetRuntime().Spawn(ReadPeriodically(reader));
+  GetWorld().RunFor(2s);
+
+  EXPECT_EQ(ReportAllDisks(5s), Names({node.GetName()}));
+  EXPECT_GT((node.host->GetInterface().egress.transferred_bytes - initial_bytes) /
+                ToSeconds(GetWorld().GetTime() - start_time),
+            GetMinLinkRate(options_.bandwidth.host_bandwidth));
 }
 
 TEST_F(LinkCheckTest, FaultBetweenTwoServersNamesNeither) {

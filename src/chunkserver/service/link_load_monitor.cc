@@ -39,6 +39,11 @@ void LinkLoadMonitor::SampleTraffic(TimePoint now, uint64_t payload_bytes, uint6
   const auto min_bytes =
       static_cast<uint64_t>(seconds * static_cast<double>(GetMinLinkRate(bandwidth)));
   if (byte_count > min_bytes) busy_until_ = now + kBusyDuration;
+  const bool has_spare_rate =
+      received_bytes <= min_bytes && !(had_unsent_bytes && has_unsent_bytes_) &&
+      static_cast<double>(2 * sent_bytes) < seconds * static_cast<double>(bandwidth) &&
+      streams_.size() <= kMaxSampledStreamCount;
+  if (byte_count > min_bytes && !has_spare_rate) saturated_until_ = now + kBusyDuration;
   is_sending_slowly_ = had_unsent_bytes && has_unsent_bytes_ && sent_bytes <= min_bytes &&
                        streams_.size() <= kMaxSampledStreamCount;
 }

@@ -26,6 +26,10 @@ class LinkLoadMonitor {
   // True if the link has just carried GetMinLinkRate() in one direction.
   bool IsBusy() const { return sample_time_ < busy_until_; }
 
+  // Like IsBusy(), but false if the link only sends, at less than half of its bandwidth and without
+  // a backlog. That does not explain why it receives slowly.
+  bool MayBeSaturated() const { return sample_time_ < saturated_until_; }
+
   // True if bytes have waited in two samples, between which less than that rate was sent.
   bool IsSendingSlowly() const { return is_sending_slowly_; }
 
@@ -43,6 +47,7 @@ class LinkLoadMonitor {
   bool is_sending_slowly_ = false;
   TimePoint sample_time_;
   TimePoint busy_until_ = TimePoint::min();
+  TimePoint saturated_until_ = TimePoint::min();
 };
 
 }  // namespace rackfs
