@@ -22,12 +22,12 @@ class SlowSourceFixture : public ColdTest {
     options_.master.control.mass_silence_fraction = 0.5;
   }
 
-  void StartColdCluster() {
-    constexpr uint64_t kFileMib = 6 * kChunkMib;
-    StartCluster(kFileMib);
+  void StartColdCluster(uint64_t chunk_count = 6) {
+    const uint64_t file_mib = chunk_count * kChunkMib;
+    StartCluster(file_mib);
     ASSERT_OK(SetRule("/data"));
     ASSERT_TRUE(WaitForColdStatus(
-        [&](const proto::ColdStatus& cold) { return cold.cold_bytes() == kFileMib * kMiB; }));
+        [&](const proto::ColdStatus& cold) { return cold.cold_bytes() == file_mib * kMiB; }));
     GetWorld().RunFor(30s);
   }
 
@@ -149,6 +149,70 @@ TEST_P(SlowSourceTest, RebuildLeavesAMember) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowSourceTest, ::testing::ValuesIn(kSlowServerFaults),
                          [](const auto& info) { return GetFaultName(info.param); });
+
+class BusyUplinkTest : public SlowSourceFixture {
+ protected:
+  static FileRange GetChunkRange(size_t index) {
+    return {index * kChunkMib * kMiB, kChunkMib * kMiB};
+  }
+
+  static Task<> ReadContinuously(ClientNode client, FileRange range) {
+    while (true) (co_await client.core->ReadFile("/data/file", range)).IgnoreError();
+  }
+
+  // Returns the indexes of two chunks that are on different servers of one rack.
+  std::optional<std::pair<size_t, size_t>> FindChunksOfOneRack() {
+    Nodes holders;
+    for (const ChunkId chunk_id : ListChunkIds()) {
+      ServerNode* const holder = ListHolders(chunk_id).front();
+      const auto other = std::ranges::find_if(holders, [&](ServerNode* node) {
+        return node != holder &&
+               node->host->GetInterface().rack_uplink == holder->host->GetInterface().rack_uplink;
+      });
+      if (other != holders.end()) return std::pair(other - holders.begin(), holders.size());
+      holders.push_back(holder);
+    }
+    return std::nullopt;
+  }
+};
+
+TEST_F(BusyUplinkTest, DoesNotExplainASlowLink) {
+  options_.bandwidth.rack_bandwidth = options_.bandwidth.host_bandwidth * 3 / 2;
+  StartColdCluster(/*chunk_count=*/16);
+  const auto [busy_index, slow_index] = FindChunksOfOneRack().value();
+  const ClientNode reader = cluster_->StartClientInRack("reader", "reader");
+  reader.process->GetRuntime().Spawn(ReadContinuously(reader, GetChunkRange(busy_index)));
+  GetWorld().RunFor(3s);
+  InjectFault(*ListHolders(ListChunkIds()[slow_index]).front(), SlowServerFault::kSlowLink);
+  const TimePoint start_time = GetWorld().GetTime();
+
+  ASSERT_OK(
+      client_.RunTask(client_.core->ReadFile("/data/file", GetChunkRange(slow_index))).status());
+
+  RecordProperty("delay_seconds", absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
+  EXPECT_LT(GetWorld().GetTime() - start_time, kMaxSlowServerDelay);
+}
+
+using DeadSourceTest = SlowSourceFixture;
+
+TEST_F(DeadSourceTest, UndecodableDamageFailsWithoutWaitingForADeadServer) {
+  options_.master.enable_parity = true;
+  options_.master.chunk_bytes = kMiB;
+  StartCluster(12);
+  ASSERT_TRUE(WaitForParity());
+  SetRepairRate(0);
+  const Stripe stripe = GetFirstStripe();
+  CutPower({ListHolders(ListChunkIds().front()).front()});
+  for (const ChunkId chunk_id : stripe.chunk_ids) DamageAllReplicas(chunk_id);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 1; }));
+  const TimePoint start_time = GetWorld().GetTime();
+
+  const absl::Status status =
+      client_.RunTask(client_.core->ReadFile("/data/file", {0, kMiB})).status();
+
+  EXPECT_THAT(status.ToString(), ::testing::HasSubstr("no replica on a live server is intact"));
+  EXPECT_LT(GetWorld().GetTime() - start_time, kMaxSlowServerDelay);
+}
 
 using BusySourceTest = SlowSourceFixture;
 

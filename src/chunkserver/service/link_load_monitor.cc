@@ -44,8 +44,13 @@ void LinkLoadMonitor::SampleTraffic(TimePoint now, uint64_t payload_bytes, uint6
       static_cast<double>(2 * sent_bytes) < seconds * static_cast<double>(bandwidth) &&
       streams_.size() <= kMaxSampledStreamCount;
   if (byte_count > min_bytes && !has_spare_rate) saturated_until_ = now + kBusyDuration;
-  is_sending_slowly_ = had_unsent_bytes && has_unsent_bytes_ && sent_bytes <= min_bytes &&
-                       streams_.size() <= kMaxSampledStreamCount;
+  backlogged_rate_.reset();
+  if (had_unsent_bytes && has_unsent_bytes_ && streams_.size() <= kMaxSampledStreamCount)
+    backlogged_rate_ = static_cast<double>(sent_bytes) / seconds;
+}
+
+bool LinkLoadMonitor::IsSendingSlowly(uint64_t bandwidth) const {
+  return backlogged_rate_ && *backlogged_rate_ <= static_cast<double>(GetMinLinkRate(bandwidth));
 }
 
 }  // namespace rackfs

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/clock.h"
@@ -30,8 +31,9 @@ class LinkLoadMonitor {
   // a backlog. That does not explain why it receives slowly.
   bool MayBeSaturated() const { return sample_time_ < saturated_until_; }
 
-  // True if bytes have waited in two samples, between which less than that rate was sent.
-  bool IsSendingSlowly() const { return is_sending_slowly_; }
+  // True if bytes have waited in two samples, between which at most GetMinLinkRate() of
+  // `bandwidth` was sent.
+  bool IsSendingSlowly(uint64_t bandwidth) const;
 
  private:
   struct SampledStream {
@@ -44,7 +46,8 @@ class LinkLoadMonitor {
   std::vector<SampledStream> streams_;
   uint64_t payload_bytes_ = 0;
   bool has_unsent_bytes_ = false;
-  bool is_sending_slowly_ = false;
+  // The bytes per second that were sent while others waited.
+  std::optional<double> backlogged_rate_;
   TimePoint sample_time_;
   TimePoint busy_until_ = TimePoint::min();
   TimePoint saturated_until_ = TimePoint::min();

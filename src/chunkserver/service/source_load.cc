@@ -1,5 +1,7 @@
 #include "chunkserver/service/source_load.h"
 
+#include <algorithm>
+
 namespace rackfs {
 namespace {
 
@@ -9,16 +11,22 @@ constexpr double kMinBusyUtilization = kBackgroundBandwidthFraction / 2;
 // An operation is on time within this multiple of the modelled duration of those that run.
 constexpr int kMaxDurationFactor = 2;
 
-bool IsLinkBusy(const ServerContext& server, bool waits_for_busy_source) {
-  const LinkLoadMonitor& link = server.link_load_monitor;
-  return server.bandwidth_estimator.GetEstimate().IsUplinkBusy() ||
-         ((link.IsBusy() || waits_for_busy_source) && !link.IsSendingSlowly());
+// The bytes per second that a healthy link would give to this server now.
+uint64_t GetExpectedLinkRate(const ServerContext& server) {
+  const BandwidthEstimate& estimate = server.bandwidth_estimator.GetEstimate();
+  return estimate.IsUplinkBusy()
+             ? estimate.available_rate
+             : std::min(estimate.host_share, server.options.bandwidth.rack_bandwidth);
 }
 
 }  // namespace
 
 bool IsSourceBusy(const ServerContext& server, DiskId disk_id) {
-  if (disk_id == 0) return IsLinkBusy(server, server.source_monitor.HasBusySource());
+  // No other load excuses a link on which replies wait while it sends almost nothing.
+  if (server.link_load_monitor.IsSendingSlowly(GetExpectedLinkRate(server))) return false;
+  const bool is_link_busy =
+      server.link_load_monitor.IsBusy() || server.bandwidth_estimator.GetEstimate().IsUplinkBusy();
+  if (disk_id == 0) return is_link_busy || server.source_monitor.HasBusySource();
   const absl::StatusOr<ServedDisk*> disk = server.FindDisk(disk_id);
   if (!disk.ok()) return false;
   Device& device = (*disk)->device;
@@ -30,7 +38,7 @@ bool IsSourceBusy(const ServerContext& server, DiskId disk_id) {
   if (!is_at_rate && device.GetLongestDelay() > SourceMonitor::kLateLatency) return false;
   const bool has_queue =
       scheduler.GetWaitingCount() > 0 || running_duration > SourceMonitor::kLateLatency;
-  return IsLinkBusy(server, /*waits_for_busy_source=*/false) || (is_at_rate && has_queue);
+  return is_link_busy || (is_at_rate && has_queue);
 }
 
 }  // namespace rackfs
