@@ -109,7 +109,6 @@ void ServedDisk::StartBackgroundTasks() {
 Task<absl::StatusOr<BufferTicket>> ServedDisk::AdmitClientRequest(const ServerContext& server,
                                                                   RequestContext context,
                                                                   uint64_t bytes) {
-  CO_RETURN_IF_ERROR(monitor.CheckResponsive());
   const uint64_t max_bytes = ComputeClientBufferLimit(server, *this);
   client_buffers.SetMaxBytes(max_bytes);
   auto ticket = std::make_shared<AdmissionController::Ticket>();

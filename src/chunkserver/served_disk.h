@@ -39,7 +39,7 @@ struct ServedDisk {
   // Spawns the health checks and the retries of failed removals, which need the disk to stay alive.
   void StartBackgroundTasks();
 
-  // Reserves buffer space for a client request, or refuses it if the disk is stalled or overloaded.
+  // Reserves buffer space for a client request, or refuses it if the disk is overloaded.
   Task<absl::StatusOr<BufferTicket>> AdmitClientRequest(const ServerContext& server,
                                                         RequestContext context, uint64_t bytes);
 

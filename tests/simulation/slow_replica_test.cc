@@ -61,6 +61,34 @@ TEST_F(SlowReplicaTest, OutageOfTheSourceDoesNotShortenTheTimeoutAgain) {
   EXPECT_GT(get_timeout(), 40s);
 }
 
+TEST_F(SlowReplicaTest, LastReplicasAreReadWhileTheirDiskTakesTwoSecondsForEachRead) {
+  constexpr uint64_t kChunkCount = 10;
+  constexpr uint64_t kChunkBytes = 16 * kMiB;
+  seed_ += ::testing::GTEST_FLAG(random_seed);
+  options_ = {.rack_count = 3,
+              .chunkservers_per_rack = 1,
+              .use_encryption = false,
+              .master = {.chunk_bytes = kChunkBytes}};
+  StartCluster(kChunkCount * kChunkBytes / kMiB);
+  Nodes nodes = SelectNodes();
+  nodes.back()->disks.front()->GetConditions().seek_time = 2s;
+  nodes.pop_back();
+  CutPower(nodes);
+  for (ServerNode* node : nodes) {
+    for (const std::string& path : node->disks.front()->ListFiles()) {
+      if (path.starts_with("replicas/")) ASSERT_OK(node->disks.front()->RemoveFile(path));
+    }
+  }
+  StartNodes(nodes);
+
+  for (uint64_t index = 0; index < 3 * kChunkCount; ++index) {
+    const uint64_t offset = index % kChunkCount * kChunkBytes;
+    ASSERT_OK_AND_ASSIGN(const Buffer data,
+                         client_.RunTask(client_.core->ReadFile("/data/file", {offset, kMiB})));
+    EXPECT_TRUE(data.GetView() == content_.GetView().substr(offset, kMiB));
+  }
+}
+
 TEST_F(SlowReplicaTest, SlowDiskDoesNotBlockTheDrainOfAnother) {
   const Nodes holders = StoreChunk();
   ASSERT_EQ(holders.size(), kReplicaCount);

@@ -46,7 +46,7 @@ Task<absl::StatusOr<BlockRange>> FetchFromReplicas(ServerContext& server,
   for (const proto::ReplicaLocation& replica : grant.replicas()) {
     const absl::StatusOr<ServedDisk*> disk = server.FindDisk(replica.disk_id());
     if (!disk.ok()) continue;
-    CO_RETURN_IF_ERROR((*disk)->monitor.CheckResponsive());
+    CO_RETURN_IF_ERROR((*disk)->monitor.CheckServesReads());
     CO_ASSIGN_OR_RETURN(const auto file, co_await OpenGrantedReplica(**disk, grant));
     co_return co_await (*disk)->store.ReadRange(file, offset, length,
                                                 IoContext(context.team_id, context.deadline));

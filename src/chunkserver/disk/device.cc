@@ -12,6 +12,10 @@
 namespace rackfs {
 namespace {
 
+// A read is slow if it takes this time plus this multiple of its modelled transfer.
+constexpr Duration kSlowReadDelay = 1s;
+constexpr int kSlowReadFactor = 8;
+
 // Retries end at either limit: a drive that fails slowly has already retried internally.
 constexpr int kMaxAttemptCount = 6;
 constexpr Duration kRetryTimeout = 1s;
@@ -77,6 +81,11 @@ Task<absl::Status> Device::RemoveFile(std::string path) {
 
 Task<absl::StatusOr<Buffer>> Device::ReadSectors(File& file, uint64_t offset, uint64_t length,
                                                  IoContext context, BadSectorMap* bad_sectors) {
+  Semaphore::Permit turn;
+  if (context.priority != IoPriority::kClient && has_slow_reads_) {
+    turn = co_await slow_read_mutex_.Acquire(1, context.deadline);
+    if (!turn) co_return MakeOverloadedError("read expired on a slow disk", GetLongestDelay());
+  }
   if (context.priority == IoPriority::kBackground) {
     co_return co_await ReadRange(file, offset, length, bad_sectors, /*slow_failure_count=*/0);
   }
@@ -112,6 +121,12 @@ Task<absl::StatusOr<Buffer>> Device::ReadRange(File& file, uint64_t offset, uint
   if (end == offset) co_return Buffer::AllocateZeroed(std::min(length, kSectorBytes));
   const TimePoint start_time = runtime_.GetTime();
   absl::StatusOr<Buffer> data = co_await Run(file.Read(offset, end - offset));
+  if (data.ok()) {
+    last_read_time_ = runtime_.GetTime();
+    has_slow_reads_ =
+        last_read_time_ - start_time >
+        kSlowReadDelay + kSlowReadFactor * GetCostModel().GetTransferTime(end - offset);
+  }
   if (!absl::IsInternal(data.status())) co_return data;
   if (runtime_.GetTime() - start_time >= kRetryTimeout) ++slow_failure_count;
 

@@ -135,6 +135,8 @@ class Device {
 
   // The age of the oldest pending operation.
   Duration GetLongestDelay() const;
+  // When a read of a file last succeeded.
+  TimePoint GetLastReadTime() const { return last_read_time_; }
   uint64_t GetErrorCount() const { return error_count_; }
 
  private:
@@ -157,6 +159,11 @@ class Device {
   Disk& disk_;
   const ChecksumExecutor checksum_executor_;
   std::list<TimePoint> start_times_;
+  TimePoint last_read_time_ = TimePoint::min();
+  // While the latest read was slow, those of background work run one at a time. The scheduler
+  // bounds them by their cost, so a client would otherwise wait for dozens of them.
+  bool has_slow_reads_ = false;
+  Semaphore slow_read_mutex_{runtime_, 1};
   uint64_t error_count_ = 0;
   uint64_t failed_flush_count_ = 0;
   uint64_t started_flush_count_ = 0;

@@ -135,6 +135,11 @@ absl::Status DiskMonitor::CheckResponsive() const {
       absl::StrFormat("disk is stalled: path=%s delay_ms=%d", path_, ToMilliseconds(delay)));
 }
 
+absl::Status DiskMonitor::CheckServesReads() const {
+  const bool has_progress = device_.GetLastReadTime() >= runtime_.GetTime() - settings_.stall_timeout;
+  return has_progress ? absl::OkStatus() : CheckResponsive();
+}
+
 absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, SpaceUse use) {
   if (is_quarantined_ || corruption_score_.HasReachedLimit()) {
     return absl::UnavailableError(

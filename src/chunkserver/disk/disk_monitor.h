@@ -53,6 +53,9 @@ class DiskMonitor {
 
   // Returns Unavailable while an operation has been pending for longer than the stall timeout.
   absl::Status CheckResponsive() const;
+  // Like CheckResponsive(), but succeeds while reads keep completing. The disk may have the only
+  // good replica, and background work, which it still refuses, may be what fills its queue.
+  absl::Status CheckServesReads() const;
 
   CorruptionScore& GetCorruptionScore() { return corruption_score_; }
 

@@ -40,9 +40,9 @@ Task<absl::StatusOr<AdmittedRead>> AdmitRead(ServerContext& server, const Reques
       CheckToken(server, context.principal, request.read_token(), proto::ChunkGrant::OPERATION_READ,
                  request.offset(), request.length()));
   CO_ASSIGN_OR_RETURN(ServedDisk* const disk, server.FindDisk(request.disk_id()));
+  CO_RETURN_IF_ERROR(disk->monitor.CheckServesReads());
   // The ticket of a decoder could make its disk refuse the read of its own member.
   if (buffer_bytes == 0 || FindStripeToDecode(grant, disk->id)) {
-    CO_RETURN_IF_ERROR(disk->monitor.CheckResponsive());
     co_return AdmittedRead{disk, std::move(grant)};
   }
   CO_ASSIGN_OR_RETURN(BufferTicket ticket,

@@ -193,8 +193,10 @@ Task<WriteResult> WriteChunk(ServerContext& server, AdmissionService& admission_
   // The credit is held until the reply, like the request's memory in the RPC server.
   const BufferTicket credit = server.write_credits.ChargeFrame(chunk_id, offset, length);
   absl::StatusOr<BufferTicket> ticket = credit;
-  if (!credit)
+  if (!credit) {
+    CO_RETURN_IF_ERROR(WithFailedDisk(disk.monitor.CheckResponsive(), disk_id));
     ticket = co_await disk.AdmitClientRequest(server, context, std::max(length, kSectorBytes));
+  }
   if (!ticket.ok()) co_return WithFailedDisk(ticket.status(), disk_id);
   const bool is_last_frame = !request.header.has_more_frames();
   const std::vector<uint32_t> checksums =

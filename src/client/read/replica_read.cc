@@ -55,7 +55,13 @@ Task<absl::StatusOr<VerifiedRange>> ReadReplica(ClientContext& context, ReplicaR
   }
   const TimePoint start_time = context.runtime.GetTime();
   const Duration hedge_delay = health.GetHedgeDelay(length);
-  const Duration timeout = read.timeout_factor * std::max(kMinCallTimeout, 32 * hedge_delay);
+  Duration timeout = read.timeout_factor * std::max(kMinCallTimeout, 32 * hedge_delay);
+  // A further repetition would only join the end of the same queue. A disk that has completed no
+  // read since the first call refuses this one.
+  if (read.timeout_factor > 1 && extent->decoder_count() == 0 &&
+      std::ranges::count(extent->replicas(), false, &proto::ReplicaLocation::is_suspect) <= 1) {
+    timeout = std::max(timeout, context.config.timeout);
+  }
   ChunkFetch fetch{.address = replica.address(),
                    .chunk_id = chunk_id,
                    .request = std::move(request),
