@@ -122,6 +122,7 @@ current product.
 - [Appends on shaped links](shaped-writes.md)
 - [Detecting a silently dead peer](silent-peers.md)
 - [Finding a slow link from the leader](link-checks.md)
+- [Leaving a slow source](slow-sources.md)
 - [Hedging reads and leaving slow chains](hedging.md)
 - [Replica choice for hot files](hot-files.md)
 - [Write credits](write-credits.md)

@@ -70,6 +70,8 @@ chain by probes, at its first write, is the untried remedy; it needs a write tok
 
 ## Hedges on a slow client link
 
+The [source monitor](slow-sources.md) has since replaced these trials.
+
 After four hedge delays a read went to the next replica without a token, so a slow client link fetched everything three times. A client
 cannot see whose link is slow without trying. A read whose connection is busy receiving is therefore hedged only as a trial, one at a
 time, and a trial that is not much faster suspends further ones. One run each, on a busy machine:

@@ -25,15 +25,10 @@ DETERMINISTIC_SCRIPTS = [
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
-    "cache_servers_stay_on_slow_replica.py",
-    "cold_read_stays_on_faulty_link.py",
-    "degraded_read_fails_beside_slow_member.py",
     "lossy_links_slow_repair.py",
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
-    "reads_time_out_on_a_slow_last_replica.py",
-    "rebuild_stays_on_a_slow_member.py",
     "stripe_with_three_lost_members_protects_no_other.py",
     "tree_uploads_stall_another_team.py",
     "uploads_starve_repair.py",
