@@ -32,6 +32,10 @@ constexpr Duration kBusyHistoryLifetime = 10s;
 constexpr double kSlowRateDivisor = 4;
 // If other sources are this much faster, single fetches move to them and so refresh their rates.
 constexpr double kTrialRateDivisor = 2;
+// A busy server can still have a faulty path to this process. Smaller differences are common
+// between full links, and moving reads for them lengthens the queues.
+constexpr double kBusyRateDivisor = 16;
+constexpr Duration kMinBusyLateTime = 1500ms;
 constexpr Duration kSampleLifetime = 3s;
 
 // Each new attempt to use a slow source costs about a second, so their intervals grow.
@@ -109,11 +113,19 @@ bool SourceMonitor::ShouldLeave(const FetchSource& source, Alternative alternati
   const TimePoint now = runtime_.GetTime();
   const TimePoint late_since = std::min(state.pending_fetches.front().start_time,
                                         HasRecentSample(state) ? state.late_since : kNoDeadline);
-  if (now - late_since < kProbeDelay || MayBeBusy(source, state, now - late_since)) return false;
+  const Duration late_time = now - late_since;
+  if (late_time < kProbeDelay) return false;
   // The wait before a report of a high load is explained.
-  if (now - std::max(late_since, state.busy_time) <
-      (source.IsRelay() ? kMinRelayLateTime : kMinLateTime)) {
-    return false;
+  if (MayBeBusy(source, state, late_time) ||
+      now - std::max(late_since, state.busy_time) <
+          (source.IsRelay() ? kMinRelayLateTime : kMinLateTime)) {
+    if (!alternative.has_equal_cost || late_time < kMinBusyLateTime) return false;
+    const double rate = EstimateRate(state);
+    const std::optional<double> reference_rate = ComputeReferenceRate(state);
+    if (!reference_rate) return TryStartTrial(GetTrial(source), rate, /*reference_rate=*/0);
+    if (kBusyRateDivisor * rate >= *reference_rate) return false;
+    MarkSlow(state);
+    return true;
   }
   if (!source.IsRelay()) on_late_disk_(source.disk_id);
   const double rate = EstimateRate(state);

@@ -56,6 +56,8 @@ struct Alternative {
   Kind kind = Kind::kNone;
   // The rate of the task, if the caller reads only this source and so has no other to compare.
   uint64_t expected_bytes_per_second = 0;
+  // The other source costs no more than this one, so it may even replace a busy one.
+  bool has_equal_cost = false;
 };
 
 // The error of a fetch that was left. Its code is Unavailable.

@@ -1,4 +1,6 @@
 // Every path that fetches data, beside one chunkserver with each SlowServerFault.
+#include <gmock/gmock.h>
+
 #include "common/metrics.h"
 #include "simulation/harness/reader_crowd.h"
 #include "simulation/harness/slow_server_faults.h"
@@ -191,6 +193,28 @@ TEST_F(BusyUplinkTest, DoesNotExplainASlowLink) {
 
   RecordProperty("delay_seconds", absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
   EXPECT_LT(GetWorld().GetTime() - start_time, kMaxSlowServerDelay);
+}
+
+TEST_F(BusyUplinkTest, ReadLeavesASlowPathFromABusyServer) {
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(2 * kChunkMib);
+  const ClientNode neighbor =
+      cluster_->StartClientInRack("neighbor", SimulatedCluster::GetRackName(2));
+  neighbor.process->GetRuntime().Spawn(ReadContinuously(neighbor, GetChunkRange(1)));
+  GetWorld().RunFor(1s);
+  SelectNodes().back()->host->GetInterface().rack_uplink->egress.bytes_per_second = 1'000'000;
+
+  for (int index = 0; index < 6; ++index) {
+    const ClientNode reader = cluster_->StartClient(absl::StrCat("reader", index));
+    const TimePoint start_time = GetWorld().GetTime();
+    ASSERT_OK(reader.RunTask(reader.core->ReadFile("/data/file", GetChunkRange(0))).status());
+    RecordProperty(absl::StrCat("read", index, "_seconds"),
+                   absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
+    EXPECT_LT(GetWorld().GetTime() - start_time, kMaxSlowServerDelay);
+    // Lets the replies that were left drain.
+    GetWorld().RunFor(5s);
+  }
 }
 
 using DeadSourceTest = SlowSourceFixture;

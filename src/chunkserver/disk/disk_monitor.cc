@@ -136,7 +136,8 @@ absl::Status DiskMonitor::CheckResponsive() const {
 }
 
 absl::Status DiskMonitor::CheckServesReads() const {
-  const bool has_progress = device_.GetLastReadTime() >= runtime_.GetTime() - settings_.stall_timeout;
+  const bool has_progress =
+      device_.GetLastReadTime() >= runtime_.GetTime() - settings_.stall_timeout;
   return has_progress ? absl::OkStatus() : CheckResponsive();
 }
 

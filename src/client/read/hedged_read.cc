@@ -92,8 +92,10 @@ class HedgedRead {
     return has_other_source && attempts_.IsPending(index) &&
            context_.runtime.GetTime() < read_.deadline &&
            context_.runtime.GetTime() >= delay_start_time_ + SourceMonitor::kLateLatency &&
-           monitor.ShouldLeave(GetFetchSource(*read_.extent, index),
-                               {Alternative::Kind::kOtherSource});
+           monitor.ShouldLeave(
+               GetFetchSource(*read_.extent, index),
+               {.kind = Alternative::Kind::kOtherSource,
+                .has_equal_cost = !read_.can_decode && read_.extent->decoder_count() == 0});
   }
 
   // A read whose connection is busy receiving may be limited by the link of this client, where a
