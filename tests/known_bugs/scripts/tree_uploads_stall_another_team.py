@@ -1,7 +1,6 @@
 """One team runs 32 `put -r` of small files on 100 Mbit/s links, and another appends 4 KiB records.
 
-Frames of less than 1 MiB need no write credit, so nothing divides the link between the teams. The
-control uploads the same bytes in files of 2 MB.
+The control stores as many files with one command.
 """
 
 import os
@@ -18,22 +17,23 @@ from limits_harness import (
 )
 
 LINK_RATE = 12.5e6
-UPLOAD_COUNT = 32
-TREE_BYTES = 12_000_000
+UPLOAD_COUNT = 1 if IS_CONTROL else 32
+FILE_COUNT = 6400
+FILE_BYTES = 60_000
 MAX_LATENCY_S = 5
 
 
 def measure_scenario():
     with start_cluster(3, 1, link_rates=(LINK_RATE, 10 * LINK_RATE)) as cluster:
-        config_path = cluster.directory / "heavy.toml"
-        cluster.run_command("team", "add", "heavy", "--client-config", config_path)
-        config_option = f"--config={config_path}"
+        for team in ("heavy", "light"):
+            config_path = cluster.directory / f"{team}.toml"
+            cluster.run_command("team", "add", team, "--client-config", config_path)
+        config_option = f"--config={cluster.directory / 'heavy.toml'}"
         tree = cluster.directory / "tree"
         tree.mkdir()
-        file_bytes = 2_000_000 if IS_CONTROL else 60_000
-        for index in range(TREE_BYTES // file_bytes):
-            (tree / str(index)).write_bytes(os.urandom(file_bytes))
-        load = RequestLoad(cluster, 4, 5 * 4096, 4096, 0)
+        for index in range(FILE_COUNT // UPLOAD_COUNT):
+            (tree / str(index)).write_bytes(os.urandom(FILE_BYTES))
+        load = RequestLoad(cluster, 4, 5 * 4096, 4096, 0, team="light")
         uploads = [
             subprocess.Popen([BINARY, "put", "-r", tree, f"/heavy/{index}", config_option])
             for index in range(UPLOAD_COUNT)
