@@ -65,3 +65,8 @@ Longest waits, in schedules that differ between the rows:
 | That, and also a busy cache server | 30 | 16 | 12.6 s |
 
 Moving reads between busy servers makes it worse. A shorter read-ahead is the one to pursue; its cost for distant and spinning disks was not measured.
+
+## Not solved: the rate of a rebuild
+
+A rebuild paces every piece as if it were decoded, so one damaged block takes 13.7 times as long as a copy (**simulated**, `rebuild_copies_intact_blocks_at_the_full_rate`).
+The chunkserver cannot simply go faster, because the leader reserves only a k-th of the rate on each source. No fix was tried.

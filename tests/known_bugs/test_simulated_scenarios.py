@@ -103,6 +103,12 @@ def test_readers_do_not_wait_for_a_slow_cache_server(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_rebuild_copies_intact_blocks_at_the_full_rate(measure_scenario):
+    ratio = measure_scenario("RebuildOfOneBlock", "copy_time_ratio")
+    check_promise(ratio <= 3, f"the rebuild of one block took {ratio} times as long as a copy")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_full_cluster_replaces_a_sparse_cold_stripe(measure_scenario):
     assert measure_scenario("PartialPurgeWithFreeSpace", "freed_count") == 6
     freed_count = measure_scenario("PartialPurgeInAFullCluster", "freed_count")
