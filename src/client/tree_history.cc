@@ -6,6 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "client/trash_selection.h"
 #include "client/tree/tree_path.h"
 #include "common/status.h"
 
@@ -57,8 +58,27 @@ class HistoryReader {
       co_return response.status();
     }
     if (has_renames_) UndoRenames(is_in_place);
+    if (is_in_place) RepeatRenames();
     DemoteAbsentFiles();
     co_return std::move(history_);
+  }
+
+  // After ReadHistory(): the earliest time to which a later recovery has restored an original.
+  int64_t GetEarliestRestoredTimeUnixMs() const { return earliest_restored_time_unix_ms_; }
+
+  // Before ReadHistory(): adds those of `entries` that precede the recovery time. Returns whether
+  // that includes a rename.
+  bool AddEarlierEvents(std::vector<proto::TrashEntry> entries) {
+    bool has_rename = false;
+    for (proto::TrashEntry& entry : entries) {
+      if (entry.deletion_time_unix_ms() >= recovery_time_unix_ms_) continue;
+      if (!entry.renamed_path().empty()) {
+        affected_paths_.insert({entry.path(), entry.renamed_path()});
+        has_rename = true;
+      }
+      earlier_events_[entry.path()][entry.sequence()] = std::move(entry);
+    }
+    return has_rename;
   }
 
  private:
@@ -152,9 +172,12 @@ class HistoryReader {
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
-    if (is_original && !file.is_directory() && !HasArrivedEarly(file))
+    if (is_original && !file.is_directory() && !HasArrivedEarly(file)) {
       earlier_change_times_[file.file_id()] =
           file.earlier_change_time_unix_ns() / kNanosecondsPerMs;
+      earliest_restored_time_unix_ms_ =
+          std::min(earliest_restored_time_unix_ms_, file.recovery_time_unix_ms());
+    }
     if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())
       history_.live_directory_paths.insert(version.path);
@@ -266,6 +289,57 @@ class HistoryReader {
     }
   }
 
+  // Returns the path at the recovery time of a file that had `path` at `time_unix_ms`.
+  std::string FindLaterPath(const std::string& path, int64_t time_unix_ms) const {
+    std::string later_path = path;
+    for (uint64_t sequence = 0;;) {
+      const proto::TrashEntry* next_event = nullptr;
+      for (std::string prefix = later_path; !prefix.empty(); prefix = GetParentPath(prefix)) {
+        const auto events = earlier_events_.find(prefix);
+        if (events == earlier_events_.end()) continue;
+        const auto event = std::find_if(
+            events->second.upper_bound(sequence), events->second.end(), [&](const auto& entry) {
+              return entry.second.deletion_time_unix_ms() >= time_unix_ms;
+            });
+        if (event != events->second.end() &&
+            (next_event == nullptr || event->first < next_event->sequence())) {
+          next_event = &event->second;
+        }
+      }
+      if (next_event == nullptr) return later_path;
+      sequence = next_event->sequence();
+      // The file can have outlasted a deletion only by a recovery.
+      later_path = next_event->renamed_path().empty()
+                       ? path
+                       : next_event->renamed_path() + later_path.substr(next_event->path().size());
+    }
+  }
+
+  // A recovery to an earlier time has undone the renames between the two times.
+  void RepeatRenames() {
+    if (earlier_events_.empty()) return;
+    const auto is_restored_to_earlier_time = [&](const EntryVersion& file) {
+      return earlier_change_times_.contains(file.file_id) &&
+             file.recovery_time_unix_ms < recovery_time_unix_ms_;
+    };
+    std::set<std::string> occupied_paths;
+    std::set<std::string> attacked_paths;
+    for (const EntryVersion& entry : history_.versions) {
+      if (!entry.is_original && entry.is_changed_by_no_purge_key) attacked_paths.insert(entry.path);
+      if (entry.is_original && !is_restored_to_earlier_time(entry))
+        occupied_paths.insert(entry.path);
+    }
+    for (EntryVersion& file : history_.versions) {
+      if (!is_restored_to_earlier_time(file)) continue;
+      std::string later_path = FindLaterPath(file.path, file.recovery_time_unix_ms);
+      // Another recovery may have returned the file by then, and an attack must not take its path.
+      if (occupied_paths.contains(later_path) || attacked_paths.contains(file.path)) continue;
+      std::string last_path = file.GetLastPath();
+      file.path = std::move(later_path);
+      file.renamed_path = last_path == file.path ? "" : std::move(last_path);
+    }
+  }
+
   ClientCore& core_;
   const std::vector<proto::TrashEntry>& entries_;
   const int64_t recovery_time_unix_ms_;
@@ -277,6 +351,9 @@ class HistoryReader {
   std::map<int64_t, uint64_t> sequences_by_time_;
   // By id, for the files that are originals only by their earlier period: its start in ms.
   std::map<uint64_t, int64_t> earlier_change_times_;
+  int64_t earliest_restored_time_unix_ms_ = recovery_time_unix_ms_;
+  // By path and sequence.
+  std::map<std::string, std::map<uint64_t, proto::TrashEntry>> earlier_events_;
   bool has_renames_ = false;
   TreeHistory history_;
 };
@@ -288,7 +365,16 @@ Task<absl::StatusOr<TreeHistory>> ReadTreeHistory(ClientCore& core, std::string 
                                                   const std::vector<proto::TrashEntry>& entries,
                                                   int64_t recovery_time_unix_ms) {
   HistoryReader reader(core, entries, recovery_time_unix_ms);
-  co_return co_await reader.ReadHistory(std::move(root), std::move(live_root));
+  CO_ASSIGN_OR_RETURN(TreeHistory history, co_await reader.ReadHistory(root, live_root));
+  const int64_t restored_time_unix_ms = reader.GetEarliestRestoredTimeUnixMs();
+  if (live_root != root || restored_time_unix_ms == recovery_time_unix_ms) co_return history;
+
+  CO_ASSIGN_OR_RETURN(auto selection,
+                      co_await SelectTrashEntries(core, root, restored_time_unix_ms));
+  HistoryReader second_reader(core, entries, recovery_time_unix_ms);
+  if (!second_reader.AddEarlierEvents(std::move(selection.entries))) co_return history;
+  history = {};
+  co_return co_await second_reader.ReadHistory(std::move(root), std::move(live_root));
 }
 
 }  // namespace rackfs

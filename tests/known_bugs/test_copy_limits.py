@@ -186,19 +186,3 @@ def test_recovery_returns_to_a_time_between_alternating_recoveries(add_team, tmp
 
     files = recovery.read_files()
     check_promise(files == {"file": b"first"}, f"the tree has {files}")
-
-
-def test_recovery_to_a_later_time_repeats_a_rename(add_team, tmp_path):
-    recovery = Recovery(*add_team(), tmp_path)
-    recovery.write_files(recovery.key, {"first/file": b"original"})
-    start_times = []
-    for change in ("mv", "./first", "./second"), ("rm", "-r", "./second"):
-        recovery.record_start_time()
-        start_times.append(recovery.start_time)
-        recovery.run_change(recovery.key, *change)
-
-    for recovery.start_time in start_times:
-        recovery.run_recovery()
-
-    files = recovery.read_files()
-    check_promise(files == {"second/file": b"original"}, f"the tree has {files}")

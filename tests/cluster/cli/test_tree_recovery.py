@@ -373,6 +373,38 @@ def test_recovery_can_be_repeated_with_an_earlier_time(recovery):
     assert recovery.read_files() == {"first": b"original", "second": b"original"}
 
 
+def test_recovery_to_a_later_time_repeats_a_rename(recovery):
+    recovery.write_files(recovery.key, {"first/file": b"original"})
+    start_times = []
+    for change in ("mv", "./first", "./second"), ("rm", "-r", "./second"):
+        recovery.record_start_time()
+        start_times.append(recovery.start_time)
+        recovery.run_change(recovery.key, *change)
+
+    for recovery.start_time in start_times:
+        recovery.run_recovery()
+
+    assert recovery.read_files() == {"second/file": b"original"}
+    recovery.start_time = start_times[0]
+    recovery.run_recovery()
+    assert recovery.read_files() == {"first/file": b"original"}
+
+
+def test_rename_that_was_undone_before_the_time_is_not_repeated(recovery):
+    recovery.write_files(recovery.owner, {"first/file": b"original"})
+    recovery.record_start_time()
+    earlier_time = recovery.start_time
+    recovery.run_change(recovery.key, "mv", "./first", "./second")
+    recovery.write_files(recovery.key, {"second/file": b"garbage"})
+    recovery.run_recovery()
+    recovery.record_start_time()
+    recovery.write_files(recovery.key, {"first/file": b"garbage"})
+
+    for recovery.start_time in earlier_time, recovery.start_time:
+        recovery.run_recovery()
+        assert recovery.read_files()["first/file"] == b"original"
+
+
 def test_third_recovery_restores_the_state_of_the_first(recovery):
     recovery.write_files(recovery.owner, {"first/file": b"original"})
     recovery.record_start_time()
