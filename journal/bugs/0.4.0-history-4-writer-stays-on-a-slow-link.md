@@ -9,7 +9,7 @@ still ran after 120 s (`writer_stays_on_slow_link.py`).
 
 **Fix.** A writer reports a frame that is a second late to the leader, which [measures the links](../link-checks.md), names the slow server in its reply, and avoids it for all clients.
 
-**Test.** `SlowChainTest.UploadLeavesTheServer` for four faults and three positions, and `LinkCheckTest`. On a busy machine, the slowest of the script's twelve uploads took 5.0 s, and 4.4 s with `peers`.
+**Test.** `SlowChainTest.UploadLeavesTheServer` for four faults and three positions, and `LinkCheckTest.UploadLeavesAServerThatReceivesSlowlyOnlyFromItsPeers`. On a busy machine, the slowest of the script's twelve uploads took 5.0 s, and 4.4 s with `peers`.
 
 **Also.** The new requests changed the schedule of `UniformlySlowDisksCauseLittleRetransmission`, in which the writer's own check then sent 8 MiB of echoes to a replica that was only five times
 slower than the others. That check now ends once a larger payload narrows the lag.

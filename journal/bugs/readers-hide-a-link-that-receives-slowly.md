@@ -8,6 +8,6 @@
 
 **Fix.** A link that only sends is busy for the leader only from half of its bandwidth on, or with a backlog. The slowest of ten uploads then took 3.5 s, also with all incoming traffic at 15 Mbit/s.
 
-**Test.** `LinkCheckTest.ReadersDoNotHideALinkThatReceivesSlowly`.
+**Test.** `LinkLoadMonitorTest` covers the rule. A simulated cluster did not show the bug, because its reader did not keep that server busy.
 
 **Remains.** A link that is that busy in one direction is not measured in the other, because each echo uses both.

@@ -11,11 +11,6 @@ namespace {
 
 using Names = std::set<std::string>;
 
-Task<> ReadPeriodically(ClientNode reader) {
-  while ((co_await reader.core->ReadFile("/data/file")).ok())
-    co_await reader.process->GetRuntime().Sleep(125ms);
-}
-
 class LinkCheckTest : public ControlTest {
  protected:
   LinkCheckTest() { options_.master.chunk_bytes = 64 * kMiB; }
@@ -99,24 +94,23 @@ TEST_F(LinkCheckTest, SlowServerReceivesNoNewChunk) {
   }
 }
 
-TEST_F(LinkCheckTest, ReadersDoNotHideALinkThatReceivesSlowly) {
-  options_.chunkserver.cache_bytes = 0;
-  options_.bandwidth.host_bandwidth = 20'000'000;
-  options_.rack_count = 3;
+// The writers are behind the same uplink as the server, so their paths to it are fast.
+TEST_F(LinkCheckTest, UploadLeavesAServerThatReceivesSlowlyOnlyFromItsPeers) {
   options_.chunkservers_per_rack = 1;
-  StartCluster(1);
-  ServerNode& node = cluster_->GetNode("chunkserver2-0");
-  node.host->GetInterface().ingress.bytes_per_second = 200'000;
-  const ClientNode reader = cluster_->StartClientInRack("reader", "rack2");
-  const uint64_t initial_bytes = node.host->GetInterface().egress.transferred_bytes;
-  const TimePoint start_time = GetWorld().GetTime();
-  reader.process->GetRuntime().Spawn(ReadPeriodically(reader));
-  GetWorld().RunFor(2s);
+  StartCluster(16);
+  RackUplink& uplink = GetWorld().GetNetwork().GetRackUplink("rack2");
+  uplink.ingress.bytes_per_second = 1'000'000;
 
-  EXPECT_EQ(ReportAllDisks(5s), Names({node.GetName()}));
-  EXPECT_GT((node.host->GetInterface().egress.transferred_bytes - initial_bytes) /
-                ToSeconds(GetWorld().GetTime() - start_time),
-            GetMinLinkRate(options_.bandwidth.host_bandwidth));
+  for (int index = 0; index < 40 && ListSlowServers().empty(); ++index) {
+    const std::string name = absl::StrCat("writer", index);
+    const ClientNode writer = cluster_->StartClient(name);
+    GetWorld().GetHost(name).GetInterface().rack_uplink = &uplink;
+    const TimePoint start_time = GetWorld().GetTime();
+    ASSERT_OK(writer.RunTask(writer.core->WriteFile({.path = "/" + name}, content_)));
+    EXPECT_LE(ToSeconds(GetWorld().GetTime() - start_time), ToSeconds(kMaxSlowServerDelay));
+  }
+
+  EXPECT_EQ(ListSlowServers(), Names({"chunkserver2-0"}));
 }
 
 TEST_F(LinkCheckTest, FaultBetweenTwoServersNamesNeither) {
