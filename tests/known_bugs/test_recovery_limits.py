@@ -73,6 +73,18 @@ def check_content(cluster, path, expected_content):
     check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
 
 
+# It passes with --masters=6.
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_five_masters_restart_without_a_zone(cluster):
+    cluster.start_nodes("--racks=6", "--zones=3", "--chunkservers-per-rack=1", "--masters=5")
+    kill_nodes(cluster)
+
+    start_nodes_except(cluster, cluster.get_nodes(zone="zone1"))
+
+    result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
+    check_promise(result.returncode == 0, f"two zones refused a mkdir: {result.stderr}")
+
+
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses(cluster):
     cluster.start_nodes(*TOPOLOGY)

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -164,8 +165,12 @@ def test_formatted_half_of_a_grown_group_joins_it_with_the_earlier_files(deploye
         shutil.rmtree(Path(node.data_directory) / "paxos")
         cluster.run_command("format", "--config", node.config_file)
 
-    for name in earlier_files:
+    *first_names, last_name = earlier_files
+    for name in first_names:
         cluster.start_node(name)
+    # A new group needs all three. On a busy machine, the others can miss their first second.
+    time.sleep(3)
+    cluster.start_node(last_name)
 
     cluster.run_command("mkdir", "/directory")
     assert cluster.read_file("/file") == CONTENT

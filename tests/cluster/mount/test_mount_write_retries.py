@@ -127,6 +127,7 @@ def test_interrupted_asynchronous_append_stores_no_part(memory_cluster, tmp_path
     with (run_mount(client, tmp_path / "first") as first,
           run_mount(memory_cluster, tmp_path / "second") as second,
           ThreadPoolExecutor(1) as executor):
+        interruption_count = 0
         for index in range(3):
             with open_descriptor(second / str(index),
                                  os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_SYNC) as appender:
@@ -142,3 +143,6 @@ def test_interrupted_asynchronous_append_stores_no_part(memory_cluster, tmp_path
                 continue
             os.close(descriptor)
             assert (first / str(index)).read_bytes() == bytes(MIB)
+            interruption_count += 1
+    if interruption_count == 0:
+        pytest.skip("no write has met the delayed probe")
