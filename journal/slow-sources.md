@@ -49,6 +49,7 @@ All figures are **simulated**, from `SlowSourceTest`, and are the seconds that t
 
 A plain read that is already receiving leaves a slow link after 0.6 to 0.9 s instead of 0.5 s, but then moves all its pieces at once. A fetch that is late for 0.3 s causes about one probe a second.
 A client whose own link is the limit repeats about one piece a minute, which for cold data is decoded.
+Full links that carry less than an eighth of `network.host_bandwidth` never count as busy. With 50 Mbit/s and the default of 1 Gbit/s, eight readers of one cold file decoded 24% of it, and got about 40% of their earlier rate.
 
 ## Not solved: full links beside a silent rack
 
@@ -57,7 +58,9 @@ Longest waits, in schedules that differ between the rows:
 
 | Variant | Schedules | Above 5 s | Longest |
 |---|---|---|---|
-| Kept | 40 | 2 | 6.5 s |
+| No read leaves a busy server | 40 | 2 | 6.5 s |
+| A read leaves a busy replica after 1.5 s if others are 16 times faster, for [a slow path](bugs/other-load-hides-a-slow-link.md) | 40 | 5 | 11.1 s |
+| That, after 3 s (**kept**) | 40 | 6 | 5.9 s |
 | Cache fills may take 90% of a replica's link | 60 | 6 | 6.9 s |
 | That, and a read-ahead of 0.5 s | 40 | 4 | 5.4 s |
 | That, with 0.3 s | 20 | 0 | 4.6 s |

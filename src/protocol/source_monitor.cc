@@ -35,7 +35,7 @@ constexpr double kTrialRateDivisor = 2;
 // A busy server can still have a faulty path to this process. Smaller differences are common
 // between full links, and moving reads for them lengthens the queues.
 constexpr double kBusyRateDivisor = 16;
-constexpr Duration kMinBusyLateTime = 1500ms;
+constexpr Duration kMinBusyLateTime = 3s;
 constexpr Duration kSampleLifetime = 3s;
 
 // Each new attempt to use a slow source costs about a second, so their intervals grow.
