@@ -10,9 +10,9 @@
 
 **Failed.** Reporting two such files as a conflict broke recoveries that alternate between two times.
 
-**Still open.** If recoveries have restored each of two files of one path twice, a recovery to a time between them can select the later file. A list of periods would be exact, but has no bound.
+**Still open.** A recovery to a time between two earlier recoveries can select the wrong file. A list of periods would be exact, but has no bound.
 
 **Test.** `test_third_recovery_restores_the_state_of_the_first`, and `test_recovery_returns_to_a_time_between_alternating_recoveries` for the open part.
 
-**Regression, open.** A model that tested this fix found that after two recoveries to the same time, one to a time at which the file was absent restores it. A newer file of the owner then goes to the trash.
-The period need not be extended by a recovery to a time before the last arrival.
+**Regression.** A model that tested this fix found that after two recoveries to the same time, one to a time at which the file was absent restored it over a newer file of the owner.
+A recovery to a time before the file's last arrival now leaves the period as it is (`test_file_that_was_absent_does_not_replace_one_of_the_owner`). By the code, the same can still follow a second recovery to a later time.

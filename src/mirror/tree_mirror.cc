@@ -139,6 +139,12 @@ class MirrorPass {
       RETURN_IF_ERROR(executor.StageFiles(plan, /*earlier_contents=*/nullptr));
       absl::Status entry_error = executor.GetEntryError();
       if (GetReason(entry_error) == ErrorReason::kFileChanged && !is_last_pass) return entry_error;
+      // The publication would supersede the earlier journal, whose content may have taken the
+      // quota.
+      if (!entry_error.ok() && earlier_journal && !is_last_pass) {
+        RETURN_IF_ERROR(DiscardUnusedContent(staging_area, plan, source.GetTree(), copier));
+        return WithReason(absl::AbortedError(entry_error.message()), ErrorReason::kFileChanged);
+      }
       if (entry_error.ok()) {
         const PublicationJournal journal = {
             state_, destination.GetMaxChangeTimeUnixNs(), options_.excluded_patterns,

@@ -235,7 +235,8 @@ absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
     return absl::NotFoundError(
         absl::StrFormat("file id %d is not in the trash", request.trash_id()));
   }
-  const LinkPeriod period = ExtendEarlierPeriod(tables_.inodes, source.slot);
+  const LinkPeriod period =
+      ExtendEarlierPeriod(tables_.inodes, source.slot, request.recovery_time_unix_ms());
   RETURN_IF_ERROR(RestoreInode(source.slot, source.team_id, request.destination()));
   Inode& inode = tables_.inodes.GetMutable(source.slot);
   inode.SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());

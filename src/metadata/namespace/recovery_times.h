@@ -14,7 +14,9 @@ int64_t GetSnapshotTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 int64_t GetArrivalTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 
 // Returns the period that the trashed file in `slot` keeps after a recovery: from its first arrival
-// with this content to its last deletion. That includes any earlier stay in the trash.
-LinkPeriod ExtendEarlierPeriod(const InodeTable& inodes, InodeSlot slot);
+// with this content to its last deletion. That includes any earlier stay in the trash. A
+// `recovery_time_unix_ms` before its last arrival extends nothing.
+LinkPeriod ExtendEarlierPeriod(const InodeTable& inodes, InodeSlot slot,
+                               int64_t recovery_time_unix_ms);
 
 }  // namespace rackfs::metadata

@@ -405,6 +405,24 @@ def test_rename_that_was_undone_before_the_time_is_not_repeated(recovery):
         assert recovery.read_files()["first/file"] == b"original"
 
 
+def test_file_that_was_absent_does_not_replace_one_of_the_owner(recovery):
+    recovery.write_files(recovery.owner, {"file": b"old"})
+    recovery.record_start_time()
+    earlier_time = recovery.start_time
+    recovery.run_change(recovery.key, "rm", "./file")
+    recovery.record_start_time()
+    absent_time, recovery.start_time = recovery.start_time, earlier_time
+    recovery.run_recovery()
+    recovery.run_change(recovery.key, "rm", "./file")
+    recovery.run_recovery()
+    recovery.write_files(recovery.owner, {"file": b"new"})
+
+    recovery.start_time = absent_time
+    recovery.run_recovery()
+
+    assert recovery.read_files() == {"file": b"new"}
+
+
 def test_third_recovery_restores_the_state_of_the_first(recovery):
     recovery.write_files(recovery.owner, {"first/file": b"original"})
     recovery.record_start_time()

@@ -214,6 +214,20 @@ def test_publication_that_exceeds_the_quota_can_be_finished(mirror, tmp_path):
     mirror.check_equal_trees()
 
 
+def test_content_of_a_stopped_publication_does_not_fail_the_next_run(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.write_source_files({"pack": b"1"})
+    mirror.run_sync()
+    mirror.write_source_files({"pack": generate_bytes(9 * MIB)})
+    assert "quota" in mirror.get_error()
+    mirror.write_source_files({"pack": generate_bytes(2 * MIB)})
+
+    mirror.run_sync()
+
+    mirror.check_equal_trees()
+
+
 def test_moved_and_grown_file_is_mirrored_beside_a_full_trash(mirror, tmp_path):
     name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
     mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
