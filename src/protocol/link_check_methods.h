@@ -22,6 +22,6 @@ inline constexpr Method<proto::MeasureLinkRequest, proto::MeasureLinkResponse> k
     370, "MeasureLink", MethodAccess::kServer};
 // Returns the payload. Unlike kEchoPayloadMethod, it does not wait behind the requests of clients.
 inline constexpr Method<google::protobuf::Empty, google::protobuf::Empty> kEchoPeerPayloadMethod{
-    371, "EchoPeerPayload", MethodAccess::kServer};
+    371, "EchoPeerPayload", MethodAccess::kServerUnassured};
 
 }  // namespace rackfs

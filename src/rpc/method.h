@@ -17,6 +17,9 @@ enum class MethodAccess {
   // Only holders of the cluster key may call the method. It is exempt from admission control,
   // and both sides apply Stream::MarkAsAssured() to its connection.
   kServer,
+  // Like kServer, but its bytes do not use the bandwidth that a network reserves for repair. It
+  // needs a lane of its own.
+  kServerUnassured,
 };
 
 // Declares an RPC method with Protobuf request and response types. `id` is part of the wire format:

@@ -177,7 +177,7 @@ absl::Status ServerConnection::AdmitCall(const FramePrefix& prefix, Call& call) 
     return is_deferred ? absl::OkStatus() : ReserveMemory(prefix, call);
   }
   if (principal_.is_server) {
-    stream_->MarkAsAssured();
+    if (call.method->GetAccess() == MethodAccess::kServer) stream_->MarkAsAssured();
     return absl::OkStatus();
   }
   return absl::PermissionDeniedError(
