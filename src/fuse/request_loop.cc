@@ -134,8 +134,10 @@ class RequestLoop {
         if (TryProcessDeferredRequest()) continue;
         Request request;
         const int error_number = ReceiveRequest(request);
-        if (error_number == ENODEV || fuse_session_exited(session_)) {
-          // ENODEV means that the file system is unmounted.
+        if (error_number == ENODEV || error_number == ECONNABORTED ||
+            fuse_session_exited(session_)) {
+          // The file system is unmounted. Linux returns ECONNABORTED if that happens while it
+          // copies a request.
           RequestStop(/*error_number=*/0);
         } else if (error_number == 0) {
           AdmitRequest(std::move(request));
