@@ -7,6 +7,7 @@ with 32 cores cannot keep 450 busy chunkservers and their clients from competing
 
 1. With the brief's proportions, which of that table's gaps remain, and is there a larger one? This needs 30 machines.
 2. At the full count, do the changes to admission, the cache, repair and placement close the gaps? This needs 255 machines, once.
+3. After the later fixes, does a restart of 12,000 servers end within 15 s, and do the measurements of links and slow peers, which had run on at most 30 servers, name or avoid healthy ones at that count? This needs the 255 machines again.
 
 ## Method
 
