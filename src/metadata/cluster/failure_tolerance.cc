@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <utility>
 #include <vector>
 
@@ -59,6 +60,17 @@ int ComputeBoundByEqualSets(std::span<const DomainSet> members, size_t margin) {
   return set_size;
 }
 
+// A failure of fewer domains than a chunk has copies destroys no member with all its copies. Their
+// weight would hide that the single copies of the stripe survive it.
+int ComputeBoundWithoutFullMembers(std::span<const DomainSet> members, size_t margin) {
+  constexpr int kMaxCount = kReplicaCount - 1;
+  std::vector<DomainSet> exposed_members;
+  std::ranges::copy_if(members, std::back_inserter(exposed_members), [](const DomainSet& domains) {
+    return std::cmp_less_equal(domains.size(), kMaxCount);
+  });
+  return std::min(ComputeBoundByWeight(exposed_members, margin), kMaxCount);
+}
+
 }  // namespace
 
 void AddDomain(uint64_t domain, DomainSet& domains) {
@@ -70,7 +82,10 @@ int CountToleratedStripeFailures(std::span<const DomainSet> members, size_t pari
   const size_t absent_count = std::ranges::count_if(members, &DomainSet::empty);
   if (absent_count > parity_count) return -1;
   const size_t margin = parity_count - absent_count;
-  return std::max(ComputeBoundByWeight(members, margin), ComputeBoundByEqualSets(members, margin));
+  const int count =
+      std::max(ComputeBoundByWeight(members, margin), ComputeBoundByEqualSets(members, margin));
+  if (std::cmp_greater_equal(count + 1, kReplicaCount)) return count;
+  return std::max(count, ComputeBoundWithoutFullMembers(members, margin));
 }
 
 void FailureTolerance::LimitTo(const FailureTolerance& other) {

@@ -51,5 +51,12 @@ TEST(FailureToleranceTest, ReachesThePromisesOfStandardStripes) {
   EXPECT_EQ(CountToleratedStripeFailures(Members{{0, 1, 2}, {0, 1, 2}, {0, 1, 2}}, 2), 2);
 }
 
+TEST(FailureToleranceTest, MembersWithThreeCopiesDoNotLowerTheCountOfTwoRacks) {
+  // RS(12,6) with three members in a rack, after a merge and before the reduction.
+  std::vector<DomainSet> members(6, DomainSet{0, 1, 4});
+  for (uint64_t index = 0; index < 12; ++index) members.push_back({index / 3});
+  EXPECT_EQ(CountToleratedStripeFailures(members, 6), 2);
+}
+
 }  // namespace
 }  // namespace rackfs
