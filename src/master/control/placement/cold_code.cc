@@ -54,10 +54,16 @@ ColdTopology::ColdTopology(const DiskCatalog& catalog,
       continue;
     }
     has_shared_host_ |= disk.host_server_count > 1;
-    if (zones_[disk.GetDomain().GetZoneKey()][disk.rack]++ == 0) ++rack_count_;
-    has_named_zone_ |= disk.zone.has_value();
+    const auto [zone, is_new_zone] = zones_.try_emplace(disk.GetDomain().GetZoneKey());
+    if (is_new_zone && disk.zone) ++named_zone_count_;
+    if (zone->second[disk.rack]++ == 0) ++rack_count_;
   }
   server_count_ = servers.size();
+}
+
+bool ColdTopology::HasZones() const {
+  return RedundancyPolicy::CanTolerateZoneOutage(named_zone_count_) ||
+         (named_zone_count_ > 1 && named_zone_count_ == zones_.size());
 }
 
 size_t ColdTopology::CountPositions(size_t rack_limit, size_t zone_limit, bool spares_rack) const {

@@ -42,7 +42,8 @@ class ColdTopology {
   size_t GetRackCount() const { return rack_count_; }
   size_t GetZoneCount() const { return zones_.size(); }
   bool HasSharedHost() const { return has_shared_host_; }
-  bool HasZones() const { return has_named_zone_ && zones_.size() > 1; }
+  // False while the first two zones are being named, because no code fits if they remain two.
+  bool HasZones() const;
 
   // Returns the members that fit on distinct servers, with `spares_rack` after the loss of the rack
   // that costs the most of them. A `zone_limit` of zero means no limit.
@@ -53,7 +54,7 @@ class ColdTopology {
   absl::btree_map<uint64_t, absl::btree_map<RackIndex, size_t>> zones_;
   size_t server_count_ = 0;
   size_t rack_count_ = 0;
-  bool has_named_zone_ = false;
+  size_t named_zone_count_ = 0;
   bool has_shared_host_ = false;
   // Of FitsStripe(), by the two limits.
   mutable absl::btree_map<std::pair<size_t, size_t>, size_t> position_counts_;
