@@ -11,4 +11,4 @@
 **Test.** `StripeReleaseTest.ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup`.
 
 **Limit.** A loss that the masters do not know yet cannot delay the replacement. The simulator's checker was first exempted from that case. A reviewing model showed that the exemption also accepted
-the original failure, so it was removed, and the case is a known issue.
+the original failure, so it was removed. Such a member is now [rebuilt from the replaced stripe](replaced-stripe-rebuilds-no-member.md).

@@ -8,7 +8,7 @@
 
 **Fix.** A rebuild uses whichever stripe of the chunk can decode it, and so does a degraded read. The first fix covered only the rebuild. Its script then passed whenever the rebuild preceded the read.
 
-**Options.** Counting the member in both stripes would also correct `status`, but changes every count of absent members. Until its rebuild has ended, `status` therefore counts such a chunk as unavailable or lost.
+**Options.** Counting the member in both stripes would also correct `status`, but changes every count of absent members. [A later fix](survivor-of-a-cold-stripe-counts-as-unavailable.md) corrects only the counts.
 
 **Test.** `AbsentMemberTest.SurvivorOfAnUndecodableColdStripeIsRebuiltFromItsStandardStripe` and `SurvivorOfAnUndecodableColdStripeIsReadFromItsStandardStripe`.
 

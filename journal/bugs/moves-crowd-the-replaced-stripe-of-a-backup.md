@@ -24,4 +24,4 @@ If the only positions that it allows have the parity of the new stripe, that par
 
 **Cost.** No disk space. By the sizes of its structures, a retired stripe takes about 50 bytes of each master's memory for each member. A drain waits for the next backup if no disk suits both stripes.
 
-**Still open.** At level 4, a master that has loaded a snapshot since the replacement does not know the stripe. A lost member that is only in a retired stripe is reported, but not rebuilt.
+**Still open.** At level 4, a master that has loaded a snapshot since the replacement does not know the stripe.

@@ -34,6 +34,12 @@ if(NOT RACKFS_SANITIZERS)
   # Slowed operations on two disks outlast the faults, and the third replica is damaged.
   add_test(NAME simulation_slowed_disks COMMAND rackfs_simulate --seed 924712)
   set_tests_properties(simulation_record_test simulation_slowed_disks PROPERTIES LABELS long)
+  # Each of these seeds has once lowered a margin.
+  foreach(name parity_3011 parity_3025 parity_3078 parity_3172 parity_3200 cold_3099)
+    string(REPLACE "_" ";--seed;" arguments ${name})
+    add_test(NAME simulation_margins_${name} COMMAND rackfs_simulate --check-margins --variant ${arguments})
+    set_tests_properties(simulation_margins_${name} PROPERTIES LABELS long)
+  endforeach()
 endif()
 # ThreadSanitizer has nothing to find in a simulation, which uses one thread.
 if(NOT RACKFS_SANITIZERS STREQUAL "thread")

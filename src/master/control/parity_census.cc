@@ -50,8 +50,12 @@ void ParityCensus::RecordStripeChange(StripeId stripe_id) {
 
 bool ParityCensus::IsInUndecodableStripe(ChunkId chunk_id) const {
   if (outages_.GetMargins().empty() || outages_.GetMargins().begin()->first >= 0) return false;
-  const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id);
-  return stripe != nullptr && outages_.IsUndecodable(stripe->stripe_id);
+  const StripeTable& stripes = context_.GetState().GetStripes();
+  const Stripe* stripe = FindDecodingStripe(stripes, chunk_id);
+  if (stripe == nullptr || !outages_.IsUndecodable(stripe->stripe_id)) return false;
+  // The survivors of an undecodable cold stripe get a standard one.
+  stripe = stripes.FindCommittedStripe(chunk_id);
+  return stripe == nullptr || outages_.IsUndecodable(stripe->stripe_id);
 }
 
 bool ParityCensus::LacksParity(ChunkSlot slot) const {

@@ -1,7 +1,6 @@
 #include "master/encoding/chunk_rebuilder.h"
 
 #include <algorithm>
-#include <array>
 #include <functional>
 #include <iterator>
 #include <memory>
@@ -56,7 +55,9 @@ ChunkRebuilder::ChunkRebuilder(LeaderTerm& term)
 Task<> ChunkRebuilder::RebuildContinuously() {
   while (co_await context_.Sleep(kMinPassInterval)) {
     absl::erase_if(attempts_, [&](const auto& entry) {
-      return entry.second.next_time != kNoDeadline && !outages_.GetMembers().contains(entry.first);
+      return entry.second.next_time != kNoDeadline &&
+             !outages_.GetMembers().contains(entry.first) &&
+             !term_.GetTracker().GetAbsentRetiredMembers().contains(entry.first);
     });
     std::vector<Candidate> candidates;
     if (GetRebuildFraction() > 0) candidates = co_await ListCandidates();
@@ -109,6 +110,7 @@ Task<std::vector<ChunkRebuilder::Candidate>> ChunkRebuilder::ListCandidates() {
     if (++stripe_count % kStripesPerSlice == 0 && !co_await context_.EndSlice()) break;
     entry = margins.upper_bound({margin, stripe_id});
   }
+  co_await AppendRetiredCandidates(candidates);
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
     return std::pair(candidate.margin, candidate.chunk_id);
   });
@@ -142,6 +144,22 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
     if (!IsAttemptDue(chunk_id) || !NeedsRebuild(candidate)) continue;
     candidates.push_back(candidate);
     ++margin;
+  }
+}
+
+Task<> ChunkRebuilder::AppendRetiredCandidates(std::vector<Candidate>& candidates) {
+  const RedundancyTracker& tracker = term_.GetTracker();
+  const absl::btree_set<ChunkId>& chunk_ids = tracker.GetAbsentRetiredMembers();
+  size_t chunk_count = 0;
+  for (auto entry = chunk_ids.begin();
+       context_.IsActive() && entry != chunk_ids.end() && candidates.size() < kMaxCandidateCount;) {
+    const ChunkId chunk_id = *entry;
+    if (IsAttemptDue(chunk_id) && NeedsRebuild({.chunk_id = chunk_id})) {
+      if (const int margin = tracker.ComputeRetiredMargin(chunk_id); margin >= 0)
+        candidates.push_back({std::max<int>(margin, kMinSafeMargin), chunk_id});
+    }
+    if (++chunk_count % kStripesPerSlice == 0) co_await context_.EndSlice();
+    entry = chunk_ids.upper_bound(chunk_id);
   }
 }
 
@@ -250,10 +268,10 @@ Task<> ChunkRebuilder::RunTask(Candidate candidate, RepairTask task) {
 
 std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) const {
   const ChunkId chunk_id = candidate.chunk_id;
-  if (!NeedsRebuild(candidate)) return std::nullopt;
-  const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id);
-  if (stripe == nullptr) return std::nullopt;
   const Attempts attempts = GetAttempts(chunk_id);
+  // A chunk whose stripe is retired during a pass can be a candidate twice.
+  if (attempts.next_time == kNoDeadline || !NeedsRebuild(candidate)) return std::nullopt;
+  const Stripe* stripe = FindDecodingStripe(context_.GetState().GetStripes(), chunk_id);
   const uint32_t attempt_count = attempts.count;
   // Each such disk delays the task, and the copies that are tried from it hold its whole rate.
   bool includes_failing_disks = candidate.is_urgent && IsFallbackAttempt(attempt_count);
@@ -268,7 +286,9 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
     return CanDecodeMember(*layout, chunk_id);
   };
   // A chunk can have a stripe of each class. Later attempts alternate between them.
-  std::array stripes = {stripe, context_.GetState().GetStripes().FindCommittedStripe(chunk_id)};
+  StripeList stripes = {stripe, context_.GetState().GetStripes().FindCommittedStripe(chunk_id)};
+  if (stripe == nullptr)
+    stripes = context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id);
   if (attempt_count % 2 == 1) std::ranges::reverse(stripes);
   if (std::ranges::none_of(stripes, try_stripe)) {
     includes_failing_disks = true;
@@ -327,7 +347,10 @@ void ChunkRebuilder::RemoveSpareSources(proto::StripeLayout& layout, ChunkId chu
   for (int index = 0; index < layout.members_size(); ++index) {
     const proto::StripeLayout::Member& member = layout.members(index);
     const ChunkId member_id = member.chunk().chunk_id();
-    if (member_id == chunk_id || ListGoodDisks(context_, member_id).empty()) continue;
+    if (member_id == chunk_id || member.sources().empty() ||
+        ListGoodDisks(context_, member_id).empty()) {
+      continue;
+    }
     const DiskIndex disk = context_.GetServers().FindDisk(member.sources(0).disk_id()).value();
     const uint64_t rate = GetAvailableRate(term_.GetBudget().ListOutgoingResources(disk));
     rates_and_indexes.emplace_back(context_.GetCatalog().GetDisk(disk).is_slow ? 0 : rate + 1,

@@ -19,11 +19,17 @@ proto::StripeLayout BuildStripeLayout(const ClusterState& state, const Stripe& s
   layout.set_data_position_count(stripe.data_position_count);
   layout.set_parity_count(stripe.parity_count);
   for (const ChunkId chunk_id : stripe.chunk_ids) {
-    const ChunkRecord& record = *state.GetChunks().FindChunk(chunk_id);
+    const ChunkRecord* record = state.GetChunks().FindChunk(chunk_id);
     proto::StripeLayout::Member& member = *layout.add_members();
     member.mutable_chunk()->set_chunk_id(chunk_id);
-    member.mutable_chunk()->set_length(record.length);
-    member.mutable_chunk()->set_crc32c(record.crc32c);
+    if (record == nullptr) {
+      // The bytes after the end of a member count as zeros, so an unknown one must not be shorter.
+      member.mutable_chunk()->set_length(
+          state.GetChunks().FindChunk(stripe.chunk_ids.back())->length);
+      continue;
+    }
+    member.mutable_chunk()->set_length(record->length);
+    member.mutable_chunk()->set_crc32c(record->crc32c);
     for (const DiskIndex disk : select_sources(chunk_id)) {
       *member.add_sources() = LocateDisk(state.GetServers(), disk);
     }

@@ -10,7 +10,7 @@ namespace rackfs {
 proto::ReplicaLocation LocateDisk(const ServerTable& servers, DiskIndex disk);
 
 // Describes `stripe` with the committed lengths and CRCs of its members. `select_sources` returns
-// the disks from which a member is to be read.
+// the disks from which a member is to be read. A deleted member of a retired stripe has none.
 proto::StripeLayout BuildStripeLayout(const ClusterState& state, const Stripe& stripe,
                                       absl::FunctionRef<DiskList(ChunkId)> select_sources);
 

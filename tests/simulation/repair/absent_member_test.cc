@@ -234,6 +234,24 @@ TEST_F(AbsentMemberTest, SurvivorOfAnUndecodableColdStripeIsReadFromItsStandardS
   EXPECT_TRUE(bytes.GetView() == content_.GetView().substr(offset, kMiB));
 }
 
+TEST_F(AbsentMemberTest, SurvivorOfAnUndecodableColdStripeCountsAsRecoverable) {
+  StartColdCluster();
+  CutPower(ListMemberServers(7));
+  const ChunkId chunk_id = GetColdStripe().GetDataChunkIds().back();
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetState().GetStripes().FindCommittedStripe(chunk_id) != nullptr; }));
+  SetRepairRate(0);
+  GetWorld().RunFor(1min);
+  const proto::ClusterStatus old_status = FetchStatus();
+  EXPECT_EQ(old_status.parity().chunks_without_parity(), 7U);
+
+  CutPower(ListHolders(chunk_id));
+  GetWorld().RunFor(1min);
+
+  EXPECT_EQ(FetchStatus().chunks().unavailable(), old_status.chunks().unavailable());
+  EXPECT_EQ(FetchStatus().chunks().recoverable(), 1U);
+}
+
 TEST_F(AbsentMemberTest, ZoneThatIsDownCanBeDrainedAlthoughItsStripesFitNowhereElse) {
   options_.rack_count = 9;
   options_.zone_count = 3;

@@ -112,6 +112,16 @@ class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterf
     }
   }
 
+  // Empties the disks of the chunk, and returns once the masters report a healthy cluster.
+  void WipeHolders(ChunkId chunk_id) {
+    const Nodes holders = ListHolders(chunk_id);
+    CutPower(holders);
+    for (ServerNode* node : holders) node->disks.front()->Wipe();
+    StartNodes(holders);
+    GetWorld().RunFor(5s);
+    ASSERT_TRUE(WaitForRepair(0));
+  }
+
   void ExpectFiles() {
     for (const std::string& path : chunk_ids_ | std::views::keys)
       EXPECT_TRUE(ReadText(path) == content_.GetView()) << path;
@@ -538,6 +548,78 @@ TEST_P(StripeReleaseTest, DrainsKeepTheSpreadOfTheReplacedStandardStripeOfTheBac
     }
     return absl::OkStatus();
   });
+}
+
+TEST_P(StripeReleaseTest, ReplacedColdStripeOfTheBackupOutlastsSuccessiveDiskLosses) {
+  StartWithColdFiles(12);
+  CreateBackup();
+  const Stripe stripe = *FindColdStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 6; index < 12; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitForConversion());
+  ASSERT_EQ(GetState().GetStripes().FindStripe(stripe.stripe_id), nullptr);
+  RestartLeader();
+
+  for (const ChunkId chunk_id : stripe.chunk_ids) {
+    WipeHolders(chunk_id);
+    ASSERT_EQ(CountFiles(chunk_id), 1U);
+  }
+
+  EXPECT_EQ(FetchStatus().chunks().lost_for_backup(), 0U);
+  DiskList disks;
+  for (const ChunkId chunk_id : stripe.chunk_ids)
+    disks.push_back(DiskIndex{GetState().GetChunks().GetReplicas(chunk_id).back().disk_index});
+  EXPECT_OK(ValidateColdSpread(GetState().GetServers(), stripe, disks));
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  ASSERT_TRUE(WaitForRepair(0));
+  ExpectFiles();
+  for (int index = 6; index < 12; ++index)
+    EXPECT_TRUE(ReadText(GetPath(index)) == content_.GetView()) << index;
+}
+
+TEST_P(StripeReleaseTest, ReplacedStandardStripeOfTheBackupRebuildsItsMembers) {
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  const ChunkId purged_id = chunk_ids_[GetPath(0)];
+  for (int index = 0; index < 8; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetVacancies().empty(); }));
+  GetWorld().RunFor(15s);
+
+  for (const ChunkId chunk_id : {purged_id, stripe.chunk_ids.back()}) {
+    WipeHolders(chunk_id);
+    EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
+  }
+}
+
+TEST_P(StripeReleaseTest, ReplacedStripeWithDeletedMembersRebuildsTheOthers) {
+  if (GetParam() >= kFeatureLevel5) GTEST_SKIP() << "the log holds all members";
+  StartWithColdFiles(12);
+  CreateBackup();
+  const Stripe stripe = *FindColdStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 3; index < 12; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitForConversion());
+  for (int index = 0; index < 3; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitUntil([&] { return GetState().GetStripes().GetStripeCount() == 0; }));
+
+  WipeHolders(stripe.chunk_ids.back());
+
+  EXPECT_EQ(CountFiles(stripe.chunk_ids.back()), 1U);
+}
+
+TEST_P(StripeReleaseTest, NamingOfTwoZonesRackByRackLeavesTheClusterHealthy) {
+  StartWithColdFiles(24);
+  for (size_t index = 0; index < options_.rack_count; ++index) {
+    const Nodes nodes = SelectNodes(absl::StrCat("chunkserver", index, "-"));
+    CutPower(nodes);
+    for (ServerNode* node : nodes) node->zone = absl::StrCat("zone", index % 2);
+    StartNodes(nodes);
+    GetWorld().RunFor(30s);
+    ASSERT_TRUE(WaitForStatus([](const auto& status) {
+      return status.chunks().under_replicated() == 0 && status.cold().crowded_stripes() == 0;
+    })) << index;
+  }
+  ExpectFiles();
 }
 
 TEST_P(StripeReleaseTest, ReplacementWaitsForTheRebuildOfAVacantMemberOfTheBackup) {

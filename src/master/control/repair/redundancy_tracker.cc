@@ -1,6 +1,7 @@
 #include "master/control/repair/redundancy_tracker.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/cluster_status.h"
@@ -27,6 +28,9 @@ constexpr Duration kPlacementIntervalPerChunk = 100us;
 
 // Of the size of a replica file to the length of its chunk.
 constexpr uint32_t kMostlyPaddingRatio = 4;
+
+// Bounds the work of one status request.
+constexpr size_t kMaxExaminedRetiredCount = 256;
 
 // Returns an upper estimate of the share of a file's bytes that its copy sends over a link.
 uint32_t EstimateLinkPercent(uint32_t chunk_length, uint32_t file_bytes) {
@@ -224,6 +228,28 @@ bool RedundancyTracker::IsChunkAbandoned(ChunkId chunk_id, bool is_urgent) const
   return has_abandoned_disk;
 }
 
+int RedundancyTracker::ComputeRetiredMargin(ChunkId chunk_id) const {
+  const auto is_absent = [&](ChunkId id) {
+    return context_.GetChunks().FindChunk(id) == nullptr || ListGoodDisks(context_, id).empty();
+  };
+  int margin = -1;
+  for (const Stripe* stripe :
+       context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id)) {
+    const auto absent_count = static_cast<int>(std::ranges::count_if(stripe->chunk_ids, is_absent));
+    margin = std::max(margin, stripe->parity_count - absent_count);
+  }
+  return margin;
+}
+
+uint64_t RedundancyTracker::CountPendingRetiredRebuilds() const {
+  return std::ranges::count_if(
+      absent_retired_members_ | std::views::take(kMaxExaminedRetiredCount), [&](ChunkId chunk_id) {
+        const ChunkRecord* record = context_.GetChunks().FindChunk(chunk_id);
+        return record != nullptr && record->referenced_bytes == 0 &&
+               lost_chunk_ids_.contains(chunk_id) && ComputeRetiredMargin(chunk_id) >= 0;
+      });
+}
+
 bool RedundancyTracker::HasPendingWork(ChunkId chunk_id) const {
   return moves_.contains(chunk_id) || busy_chunk_ids_.contains(chunk_id);
 }
@@ -231,7 +257,8 @@ bool RedundancyTracker::HasPendingWork(ChunkId chunk_id) const {
 void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
   counts.set_surplus(counters_.GetCount(Redundancy::kSurplus));
   counts.set_single_replica(counters_.GetCount(Redundancy::kOneRack));
-  const StripeOutages::Counts& outages = stripe_outages_.GetCounts();
+  const StripeOutages::Counts outages =
+      stripe_outages_.ComputeCounts(context_.GetState().GetStripes());
   const uint64_t absent_count =
       counters_.GetCount(Redundancy::kNoLiveRack) + counters_.GetCount(Redundancy::kLost);
   const uint64_t unassessed_count = scanner_.CountUnassessedChunks();
@@ -253,7 +280,7 @@ void RedundancyTracker::FillCounts(proto::ClusterStatus::Chunks& counts) const {
                                        ? counters_.GetCount(Redundancy::kReconciling)
                                        : context_.GetChunks().GetChunkCount();
   uint64_t count = counters_.GetCount(Redundancy::kTwoRacks) + counts.single_replica() +
-                   absent_count + unchecked_count;
+                   absent_count + unchecked_count + CountPendingRetiredRebuilds();
   counts.set_under_replicated(count);
   counts.set_max_missing_racks(
       unchecked_count > 0 || unverified.member_count > 0
@@ -313,6 +340,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   const ChunkRecord* record = chunks.FindChunk(chunk_id);
   lost_chunk_ids_.erase(chunk_id);
   unreferenced_lost_chunk_ids_.erase(chunk_id);
+  absent_retired_members_.erase(chunk_id);
   stripe_outages_.RemoveMember(chunk_id);
   if (record == nullptr || record->length == 0) {
     undecodable_chunk_ids_.erase(chunk_id);
@@ -407,17 +435,22 @@ Redundancy RedundancyTracker::RecordRedundancy(ChunkId chunk_id, const ChunkReco
     };
     const uint32_t output_bytes = IsChunkAbandoned(chunk_id) ? record.length : 0;
     stripe_outages_.AddMember(
-        chunk_id, {.stripe_id = stripe->stripe_id,
-                   .parity_count = stripe->parity_count,
-                   .redundancy = redundancy,
-                   .is_referenced = is_referenced,
-                   .may_supply_blocks = std::ranges::any_of(replicas, may_supply_blocks),
-                   .has_failed_rebuild = undecodable_chunk_ids_.contains(chunk_id),
-                   .output_bytes = output_bytes,
-                   .input_bytes = output_bytes * stripe->GetDataChunkIds().size()});
+        chunk_id,
+        {.stripe_id = stripe->stripe_id,
+         .parity_count = stripe->parity_count,
+         .redundancy = redundancy,
+         .is_referenced = is_referenced,
+         .has_second_stripe =
+             stripe->IsCold() && context_.GetState().GetStripes().IsCommittedMember(chunk_id),
+         .may_supply_blocks = std::ranges::any_of(replicas, may_supply_blocks),
+         .has_failed_rebuild = undecodable_chunk_ids_.contains(chunk_id),
+         .output_bytes = output_bytes,
+         .input_bytes = output_bytes * stripe->GetDataChunkIds().size()});
     // Without a parity or vacant member, the stripe is degraded, but no file is unreadable.
     return is_referenced ? redundancy : Redundancy::kTwoRacks;
   }
+  if (!context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id).empty())
+    absent_retired_members_.insert(chunk_id);
   if (is_referenced || (!is_lost && !record.is_single_copy)) return redundancy;
   // Such a chunk is only held for an older state of the masters, and no file has lost data.
   // The single copies of that state depend even on the parity of their stripe.

@@ -85,6 +85,13 @@ class RedundancyTracker {
   const StripeOutages& GetStripeOutages() const { return stripe_outages_; }
   StripeOutages& GetStripeOutages() { return stripe_outages_; }
 
+  // The absent members of retired stripes that are in no committed one.
+  const absl::btree_set<ChunkId>& GetAbsentRetiredMembers() const {
+    return absent_retired_members_;
+  }
+  // Returns the highest margin of the chunk's retired stripes, or -1 if none can decode it.
+  int ComputeRetiredMargin(ChunkId chunk_id) const;
+
   // True while changes that may queue chunks are not assessed yet.
   bool HasUrgentWork() const;
 
@@ -100,6 +107,8 @@ class RedundancyTracker {
   void RefreshChunk(ChunkId chunk_id);
   // Updates the lost chunks and stripe outages, and returns the value under which the chunk counts.
   Redundancy RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record, Redundancy redundancy);
+  // Returns a lower bound of the lost chunks that no file uses and a retired stripe can rebuild.
+  uint64_t CountPendingRetiredRebuilds() const;
   bool HasPendingWork(ChunkId chunk_id) const;
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
@@ -134,6 +143,7 @@ class RedundancyTracker {
   absl::btree_set<ChunkId> lost_chunk_ids_;
   // The lost chunks that no file uses, which count as kFull.
   absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
+  absl::btree_set<ChunkId> absent_retired_members_;
   // The absent members of which a rebuild has found a block that their stripe cannot supply.
   absl::btree_set<ChunkId> undecodable_chunk_ids_;
   // As of the latest ExamineDisk().

@@ -6,11 +6,40 @@ namespace rackfs {
 
 void StripeOutages::AddMember(ChunkId chunk_id, const Member& member) {
   members_.emplace(chunk_id, member);
+  if (member.has_second_stripe && member.is_referenced &&
+      member.redundancy != Redundancy::kReconciling) {
+    second_stripe_members_.insert(chunk_id);
+  }
   CountMember(chunk_id, member, 1);
 }
 
 void StripeOutages::RemoveMember(ChunkId chunk_id) {
-  if (const auto entry = members_.extract(chunk_id)) CountMember(chunk_id, entry.mapped(), -1);
+  const auto entry = members_.extract(chunk_id);
+  if (!entry) return;
+  second_stripe_members_.erase(chunk_id);
+  CountMember(chunk_id, entry.mapped(), -1);
+}
+
+StripeOutages::Counts StripeOutages::ComputeCounts(const StripeTable& stripes) const {
+  Counts counts = counts_;
+  for (const ChunkId chunk_id : second_stripe_members_) {
+    const Member& member = members_.at(chunk_id);
+    const Outage& outage = outages_.at(member.stripe_id);
+    const int cold_margin = outage.GetMargin();
+    const bool is_unverified = cold_margin < 0 && cold_margin + outage.damaged_count >= 0;
+    const Stripe* stripe = stripes.FindCommittedStripe(chunk_id);
+    if (cold_margin > 0 || is_unverified || member.has_failed_rebuild || stripe == nullptr)
+      continue;
+    const int64_t margin =
+        stripe->parity_count -
+        std::ranges::count_if(stripe->chunk_ids, [&](ChunkId id) { return members_.contains(id); });
+    if (margin < 0) continue;
+    if (margin > 0) ++counts.readable_count;
+    if (cold_margin < 0) ++counts.recoverable_count;
+    if (member.redundancy == Redundancy::kLost && outage.lost_count > outage.parity_count)
+      ++counts.restorable_count;
+  }
+  return counts;
 }
 
 StripeOutages::Outage StripeOutages::GetOutage(StripeId stripe_id) const {

@@ -33,6 +33,8 @@ class StripeOutages {
     // kNoLiveRack, kReconciling or kLost.
     Redundancy redundancy = Redundancy::kLost;
     bool is_referenced = false;
+    // `stripe_id` is cold, and the member is also in a standard stripe.
+    bool has_second_stripe = false;
     // One of its damaged replicas can be read.
     bool may_supply_blocks = false;
     // A rebuild has found a block that the stripe cannot supply.
@@ -79,6 +81,8 @@ class StripeOutages {
 
   const absl::btree_map<ChunkId, Member>& GetMembers() const { return members_; }
   const Counts& GetCounts() const { return counts_; }
+  // Adds to those what only the second stripe of a member can do for it.
+  Counts ComputeCounts(const StripeTable& stripes) const;
   const UnverifiedCounts& GetUnverifiedCounts() const { return unverified_counts_; }
   const RebuildBytes& GetRebuildBytes() const { return rebuild_bytes_; }
 
@@ -121,6 +125,8 @@ class StripeOutages {
   void CountOutage(const Outage& outage, int sign);
 
   absl::btree_map<ChunkId, Member> members_;
+  // The referenced ones with `has_second_stripe` that are not kReconciling.
+  absl::btree_set<ChunkId> second_stripe_members_;
   absl::btree_map<StripeId, Outage> outages_;
   absl::btree_set<std::pair<int, StripeId>> margins_;
   // The number of stripes with each such margin.
