@@ -34,5 +34,5 @@ These were rejected on paper; only the design above was built.
 
 The recovery takes one mutation for each file instead of one for each trash entry, and lists the whole live tree. The rare fields of an inode grow from 40 to 48 bytes, and a trash entry or staging file by 48.
 
-A key's changes of the attributes or storage class of a directory are not undone.
+Two later additions record [the earlier paths of a restored file](bugs/later-recovery-repeats-no-rename.md) and [the earlier properties of a directory](bugs/recovery-keeps-directory-properties.md).
 A directory of which no file and no entry is unchanged since the recovery time cannot be told from a new one, and keeps the name that the key gave it.

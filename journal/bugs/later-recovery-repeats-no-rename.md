@@ -1,19 +1,21 @@
-# A recovery to a later time did not repeat a directory rename (partly open)
+# A repeated recovery misplaced files or selected a wrong version
 
 **Found by** a model that tested repeated recoveries.
 
-**How it showed.** A key renamed a directory between two times. After a recovery to the first, one to the second left the files at their old paths, and exited with 0.
+**How it showed.** A key renamed a directory between two times. After a recovery to the first, one to the second left the files at their old paths. A third could select a wrong version, or replace the owner's file
+with one that was absent at that time. Each exited with 0.
 
-**Cause.** The client read only the trash since the recovery time, and took the path to which the first recovery had restored a file for the one that it had at the second time.
+**Cause.** A recovery takes a file out of the trash, and so removed the only record of where and when it had existed. The file kept one period, from its first arrival to its last deletion, and no path.
 
-**Fix.** If it finds such a file, it also reads the trash since the time of that recovery, and follows the renames forward. A deletion at or above the new path, or another file there, shows that a recovery has undone them in between.
-A file also stays at its old path if the content of a `--no-purge` key would take that.
+**Failed.** The client inferred the earlier paths from the trash since the previous recovery, and the absences from other files at the path. 3 of 73 random histories still misplaced files.
 
-**Failed.** With only the deletions of directories as that evidence, random histories found a third recovery that had been right and became wrong.
+**Fix.** From level 5 on, a restored file has a `LinkHistory`: for each period its times, sequences and kind of key, and its last path if the recovery has moved it. The client takes the first period that ends after the
+recovery time, and treats it like a trash entry, so earlier recoveries no longer affect the selection. The inference is removed. A file that was in the trash at that time ranks below the owner's later files.
+If the renames that a recovery has undone have left the trash, the file keeps its restored path. A file keeps 32 periods, and a time before them is refused.
 
-**Tests.** `test_recovery_to_a_later_time_repeats_a_rename` and `test_rename_that_was_undone_before_the_time_is_not_repeated`.
+**Tests.** `test_random_recoveries_restore_the_files_of_their_times`, `test_recovery_returns_to_a_time_between_alternating_recoveries`, `test_restored_file_does_not_return_to_the_path_of_a_purged_rename`
+and `test_time_before_the_recorded_recoveries_is_refused`.
 
-**Cost.** Such a recovery lists the trash twice, and the tree too if there was a rename.
+**Cost.** Until its next change, a restored file is charged 384 bytes of the masters' memory, and about 40 and any path for each period. The recovery of a subdirectory lists the whole team if the trash has a rename across its boundary, of any age.
 
-**Still open.** Nothing records the earlier paths of a restored file, so the client infers them. Random histories with three recoveries, with the recovery of a subdirectory, or with an attack on the old path still misplace files: 3 of 73 did.
-One such history is new: if a recovery has undone a rename but kept the new directory for its other files, a third one can repeat that rename for a time after it was undone.
+**Limit.** Once that rename has left the trash, a file that a recovery has moved out of the subdirectory counts as moved by the owner, and stays there.

@@ -18,11 +18,12 @@ Task<absl::StatusOr<TrashSelection>> SelectTrashEntries(ClientCore& core, std::s
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(proto::QueryResponse page, co_await core.SendQuery(request));
     for (proto::TrashEntry& entry : *page.mutable_trash_entries()) {
+      entry.mutable_file()->clear_attributes();
       if (entry.deletion_time_unix_ms() < deleted_after_unix_ms) {
+        if (IsRenameRecord(entry)) selection.earlier_renames.push_back(entry);
         last_earlier_sequence = std::max(last_earlier_sequence, entry.sequence());
         continue;
       }
-      entry.mutable_file()->clear_attributes();
       entries.push_back(entry);
     }
     selection.feature_level = page.feature_level();

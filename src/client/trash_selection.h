@@ -18,9 +18,20 @@ struct TrashSelection {
   // In the order of deletion, and without attributes. For masters before release 0.5.0, `sequence`
   // is the deletion time.
   std::vector<proto::TrashEntry> entries;
+  // The renames of directories before the selected time.
+  std::vector<proto::TrashEntry> earlier_renames;
   // Zero for those masters.
   FeatureLevel feature_level = 0;
 };
+
+// True if `entry` has the attributes and the storage rule of a directory before their change.
+inline bool IsPropertyRecord(const proto::TrashEntry& entry) {
+  return entry.renamed_path() == entry.path();
+}
+
+inline bool IsRenameRecord(const proto::TrashEntry& entry) {
+  return !entry.renamed_path().empty() && !IsPropertyRecord(entry);
+}
 
 // Returns what was deleted at or below `path` since the given time. `core` must outlive the task.
 Task<absl::StatusOr<TrashSelection>> SelectTrashEntries(ClientCore& core, std::string path,

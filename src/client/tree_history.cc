@@ -18,18 +18,19 @@ constexpr int64_t kNanosecondsPerMs = 1'000'000;
 class HistoryReader {
  public:
   HistoryReader(ClientCore& core, const std::vector<proto::TrashEntry>& entries,
-                int64_t recovery_time_unix_ms)
+                int64_t recovery_time_unix_ms, std::set<std::string> affected_paths)
       : core_(core),
         entries_(entries),
         recovery_time_unix_ms_(recovery_time_unix_ms),
-        original_limit_unix_ms_(recovery_time_unix_ms) {
+        original_limit_unix_ms_(recovery_time_unix_ms),
+        affected_paths_(std::move(affected_paths)) {
     if (recovery_time_unix_ms == kEarliestRecoveryTimeUnixMs && !entries.empty()) {
       // A change time is rounded up to the next millisecond.
       original_limit_unix_ms_ = entries.front().deletion_time_unix_ms() + 2;
     }
     for (const proto::TrashEntry& entry : entries) {
       affected_paths_.insert(entry.path());
-      sequences_by_time_[entry.deletion_time_unix_ms()] = entry.sequence();
+      if (IsPropertyRecord(entry)) continue;
       if (entry.file().is_directory()) directory_events_[entry.path()][entry.sequence()] = nullptr;
       if (entry.renamed_path().empty()) continue;
       affected_paths_.insert(entry.renamed_path());
@@ -42,7 +43,7 @@ class HistoryReader {
     for (const proto::TrashEntry& entry : entries_) {
       proto::FileInfo file = entry.file();
       file.set_change_time_unix_ns(entry.previous_change_time_unix_ns());
-      if (!entry.renamed_path().empty() && !IsUnchanged(file)) continue;
+      if (IsPropertyRecord(entry) || (IsRenameRecord(entry) && !IsUnchanged(file))) continue;
       const Location location = {entry.path(), entry.trash_id(), entry.sequence()};
       CO_RETURN_IF_ERROR((co_await AddEntry(std::move(file), location)).status());
     }
@@ -57,31 +58,33 @@ class HistoryReader {
     } else if (!absl::IsNotFound(response.status())) {
       co_return response.status();
     }
-    if (has_renames_) UndoRenames(is_in_place);
-    if (is_in_place) RepeatRenames();
-    DemoteAbsentFiles();
+    if (!truncated_path_.empty()) {
+      co_return absl::FailedPreconditionError(absl::StrFormat(
+          "%s has been restored too often since the given time to tell where it was then; nothing "
+          "was changed",
+          truncated_path_));
+    }
+    if (has_renames_ || !link_histories_.empty()) UndoRenames(is_in_place);
+    if (is_in_place) AddPropertyRecords();
     co_return std::move(history_);
   }
 
-  // After ReadHistory(): the earliest time to which a later recovery has restored an original.
-  int64_t GetEarliestRestoredTimeUnixMs() const { return earliest_restored_time_unix_ms_; }
-
-  // Before ReadHistory(): adds those of `entries` that precede the recovery time. Returns whether
-  // that includes a rename.
-  bool AddEarlierEvents(std::vector<proto::TrashEntry> entries) {
-    bool has_rename = false;
-    for (proto::TrashEntry& entry : entries) {
-      if (entry.deletion_time_unix_ms() >= recovery_time_unix_ms_) continue;
-      if (!entry.renamed_path().empty()) {
-        affected_paths_.insert({entry.path(), entry.renamed_path()});
-        has_rename = true;
-      }
-      earlier_events_[entry.path()][entry.sequence()] = std::move(entry);
+  // Returns the paths in `history` whose live entries ReadHistory() may have omitted.
+  std::set<std::string> ListUnexaminedPaths(const TreeHistory& history) const {
+    std::set<std::string> paths;
+    for (const EntryVersion& version : history.versions) {
+      if (!version.IsRenamed() || !link_histories_.contains(version.file_id)) continue;
+      std::string ancestor = version.path;
+      while (!ancestor.empty() && !affected_paths_.contains(ancestor))
+        ancestor = GetParentPath(ancestor);
+      if (ancestor.empty()) paths.insert(version.path);
     }
-    return has_rename;
+    return paths;
   }
 
  private:
+  using Period = proto::LinkHistory::Period;
+
   struct Location {
     std::string path;
     uint64_t trash_id = 0;
@@ -99,32 +102,20 @@ class HistoryReader {
     return IsEarly(std::max(file.change_time_unix_ns(), file.snapshot_time_unix_ns()));
   }
 
-  bool IsUnchanged(const proto::FileInfo& file) const {
-    // A recovery has advanced the change time of a file that it restored.
-    const bool was_present = file.earlier_deletion_time_unix_ms() >= recovery_time_unix_ms_ &&
-                             IsEarly(file.earlier_change_time_unix_ns());
-    return was_present || HasArrivedEarly(file);
+  // Returns the index of the first period that has ended since the recovery time, or their count.
+  int FindFirstPeriod(const proto::LinkHistory& history) const {
+    const auto period = std::ranges::find_if(history.periods(), [this](const Period& candidate) {
+      return candidate.deletion_time_unix_ms() >= recovery_time_unix_ms_;
+    });
+    return static_cast<int>(period - history.periods().begin());
   }
 
-  // The earlier period of a restored file includes its stays in the trash, so it counts as absent
-  // if another original has arrived at its path later.
-  void DemoteAbsentFiles() {
-    if (earlier_change_times_.empty() || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs)
-      return;
-    std::map<std::string, int64_t> arrival_times;
-    for (const EntryVersion& file : history_.versions) {
-      if (!file.is_original || file.is_directory) continue;
-      const auto earlier = earlier_change_times_.find(file.file_id);
-      int64_t& time_unix_ms = arrival_times[file.path];
-      time_unix_ms =
-          std::max(time_unix_ms, earlier != earlier_change_times_.end() ? earlier->second
-                                                                        : file.change_time_unix_ms);
-    }
-    for (EntryVersion& file : history_.versions) {
-      const auto earlier = earlier_change_times_.find(file.file_id);
-      if (earlier != earlier_change_times_.end() && earlier->second < arrival_times[file.path])
-        file.is_original = false;
-    }
+  bool IsUnchanged(const proto::FileInfo& file) const {
+    // A recovery has advanced the change time of a file that it restored.
+    const proto::LinkHistory& history = file.link_history();
+    const int index = FindFirstPeriod(history);
+    return index < history.periods_size() ? IsEarly(history.periods(index).arrival_time_unix_ns())
+                                          : HasArrivedEarly(file);
   }
 
   // Adds `file` and everything below it. Returns whether it is an original.
@@ -172,11 +163,23 @@ class HistoryReader {
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
-    if (is_original && !file.is_directory() && !HasArrivedEarly(file)) {
-      earlier_change_times_[file.file_id()] =
-          file.earlier_change_time_unix_ns() / kNanosecondsPerMs;
-      earliest_restored_time_unix_ms_ =
-          std::min(earliest_restored_time_unix_ms_, file.recovery_time_unix_ms());
+    const proto::LinkHistory& link_history = file.link_history();
+    const int first_index = FindFirstPeriod(link_history);
+    if (!version.is_recovered && !link_history.periods().empty()) {
+      version.was_in_trash = !is_original && first_index > 0;
+      if (!is_original && first_index == 0 && link_history.is_truncated())
+        truncated_path_ = version.path;
+    }
+    if (!version.is_recovered && !version.was_in_trash &&
+        first_index < link_history.periods_size()) {
+      const Period& period = link_history.periods(first_index);
+      version.change_time_unix_ms = period.arrival_time_unix_ns() / kNanosecondsPerMs;
+      version.departure_sequence = period.deletion_sequence();
+      version.is_changed_by_no_purge_key = period.is_changed_by_no_purge_key();
+      // A recovery that has moved the file may have left no trash entry.
+      location.is_affected |=
+          std::any_of(link_history.periods().begin() + first_index, link_history.periods().end(),
+                      [](const Period& later) { return !later.path().empty(); });
     }
     if (version.is_recovered) history_.recovered_paths.push_back(version.path);
     if (version.is_directory && version.IsLive())
@@ -186,6 +189,7 @@ class HistoryReader {
       if (!version.is_directory) history_.omitted_versions.push_back(version.version);
       return;
     }
+    if (first_index < link_history.periods_size()) link_histories_[version.file_id] = link_history;
     history_.versions.push_back(std::move(version));
   }
 
@@ -227,16 +231,42 @@ class HistoryReader {
     return FindOrigin(path, sequence, [](const proto::TrashEntry&) { return true; });
   }
 
-  // A recovery has undone the renames between its time and its execution, which is the change time.
-  PathOrigin FindOriginOfRestoredFile(const EntryVersion& file) const {
-    PathOrigin restored_origin =
-        FindOrigin(file.path, file.deletion_sequence, [&](const proto::TrashEntry& rename) {
-          return file.change_time_unix_ms <= rename.deletion_time_unix_ms() + 1;
-        });
-    const auto first_undone = sequences_by_time_.lower_bound(file.recovery_time_unix_ms);
-    if (first_undone == sequences_by_time_.begin()) return restored_origin;
-    PathOrigin origin = FindOrigin(restored_origin.path, std::prev(first_undone)->second + 1);
-    return origin.first_rename != nullptr ? origin : restored_origin;
+  // A path that an entry had until the deletion with `sequence`, or has now.
+  struct Departure {
+    std::string path;
+    uint64_t sequence = EntryVersion::kLiveSequence;
+  };
+
+  // Returns the path to which the recovery that followed `period` has restored a file.
+  std::string FindRestoredPath(const Departure& next_departure, const Period& period) const {
+    return FindOrigin(next_departure.path, next_departure.sequence,
+                      [&](const proto::TrashEntry& rename) {
+                        return rename.sequence() > period.restoration_sequence();
+                      })
+        .path;
+  }
+
+  // Follows `version` back through its recoveries, to its first deletion since the recovery time.
+  Departure FindFirstDeparture(const EntryVersion& version) const {
+    Departure departure = {version.GetLastPath(), version.deletion_sequence};
+    const auto history = link_histories_.find(version.file_id);
+    if (history == link_histories_.end() || version.was_in_trash) return departure;
+    const int first_index = FindFirstPeriod(history->second);
+    for (int index = history->second.periods_size() - 1; index >= first_index; --index) {
+      const Period& period = history->second.periods(index);
+      departure = {FindRestoredPath(departure, period), period.deletion_sequence()};
+      if (!period.path().empty() && !HasLostRenames(period, /*is_first=*/index == 0))
+        departure.path = period.path();
+    }
+    return departure;
+  }
+
+  // True if the renames that the recovery after `period` has undone are no longer in the trash.
+  bool HasLostRenames(const Period& period, bool is_first) const {
+    const int64_t time_unix_ms = period.recovery_time_unix_ms();
+    return recovery_time_unix_ms_ <= time_unix_ms &&
+           (is_first || period.arrival_time_unix_ns() / kNanosecondsPerMs < time_unix_ms) &&
+           FindOrigin(period.path(), period.deletion_sequence()).first_rename == nullptr;
   }
 
   static void MoveToOrigin(EntryVersion& version, PathOrigin origin) {
@@ -247,20 +277,28 @@ class HistoryReader {
     }
   }
 
+  std::set<std::string> ListOriginalPaths() const {
+    std::set<std::string> paths;
+    for (const EntryVersion& version : history_.versions) {
+      if (version.is_original || version.is_recovered) paths.insert(version.path);
+    }
+    return paths;
+  }
+
+  static bool WasPresent(const PathOrigin& origin, const std::set<std::string>& original_paths) {
+    return !origin.has_predecessor &&
+           (original_paths.contains(origin.path) || HasPathBelow(original_paths, origin.path));
+  }
+
   // Returns the sequences of the renames whose directories existed at the recovery time.
   std::set<uint64_t> FindUndoneRenames() const {
-    std::set<std::string> original_paths;
-    for (const EntryVersion& version : history_.versions) {
-      if (version.is_original || version.is_recovered) original_paths.insert(version.path);
-    }
+    // The record of a rename is an original if its directory was unchanged.
+    const std::set<std::string> original_paths = ListOriginalPaths();
     std::set<uint64_t> sequences;
-    for (const proto::TrashEntry& rename : entries_) {
-      if (rename.renamed_path().empty()) continue;
-      const PathOrigin origin = FindOrigin(rename.path(), rename.sequence());
-      // The record of a rename is an original if its directory was unchanged.
-      if (!origin.has_predecessor &&
-          (original_paths.contains(origin.path) || HasPathBelow(original_paths, origin.path))) {
-        sequences.insert(rename.sequence());
+    for (const proto::TrashEntry& entry : entries_) {
+      if (IsRenameRecord(entry) &&
+          WasPresent(FindOrigin(entry.path(), entry.sequence()), original_paths)) {
+        sequences.insert(entry.sequence());
       }
     }
     return sequences;
@@ -269,74 +307,48 @@ class HistoryReader {
   void UndoRenames(bool includes_live_entries) {
     for (EntryVersion& version : history_.versions) {
       if (version.IsLive() && !includes_live_entries) continue;
-      PathOrigin origin = FindOrigin(version.path, version.deletion_sequence);
+      const Departure departure = FindFirstDeparture(version);
+      PathOrigin origin = FindOrigin(departure.path, departure.sequence);
       version.has_renamed_ancestor = origin.path != version.path;
-      if (!version.is_original) continue;
-      const bool is_restored =
-          !version.is_directory && version.change_time_unix_ms >= original_limit_unix_ms_;
-      MoveToOrigin(version, is_restored ? FindOriginOfRestoredFile(version) : std::move(origin));
+      if (version.is_original) MoveToOrigin(version, std::move(origin));
     }
     // A later file returns with the directory in which it was during the rename.
     const std::set<uint64_t> undone_sequences = FindUndoneRenames();
     for (EntryVersion& version : history_.versions) {
-      if (!version.has_renamed_ancestor || version.is_original || version.is_recovered) continue;
+      if (version.is_original || version.is_recovered ||
+          (version.IsLive() && !includes_live_entries)) {
+        continue;
+      }
       const auto is_followed = [&](const proto::TrashEntry& rename) {
         return undone_sequences.contains(rename.sequence()) &&
                version.version < rename.sequence() &&
                version.change_time_unix_ms <= rename.deletion_time_unix_ms() + 1;
       };
-      MoveToOrigin(version, FindOrigin(version.path, version.deletion_sequence, is_followed));
+      const Departure departure = FindFirstDeparture(version);
+      MoveToOrigin(version, FindOrigin(departure.path, departure.sequence, is_followed));
     }
   }
 
-  // Returns the path at the recovery time of a file that had `path` at `time_unix_ms`.
-  std::string FindLaterPath(const std::string& path, int64_t time_unix_ms) const {
-    std::string later_path = path;
-    for (uint64_t sequence = 0;;) {
-      const proto::TrashEntry* next_event = nullptr;
-      for (std::string prefix = later_path; !prefix.empty(); prefix = GetParentPath(prefix)) {
-        const auto events = earlier_events_.find(prefix);
-        if (events == earlier_events_.end()) continue;
-        const auto event = std::find_if(
-            events->second.upper_bound(sequence), events->second.end(), [&](const auto& entry) {
-              return entry.second.deletion_time_unix_ms() >= time_unix_ms;
-            });
-        if (event != events->second.end() &&
-            (next_event == nullptr || event->first < next_event->sequence())) {
-          next_event = &event->second;
-        }
-      }
-      if (next_event == nullptr) return later_path;
-      sequence = next_event->sequence();
-      // The file can have outlasted a deletion only by a recovery.
-      later_path = next_event->renamed_path().empty()
-                       ? path
-                       : next_event->renamed_path() + later_path.substr(next_event->path().size());
-    }
-  }
-
-  // A recovery to an earlier time has undone the renames between the two times.
-  void RepeatRenames() {
-    if (earlier_events_.empty()) return;
-    const auto is_restored_to_earlier_time = [&](const EntryVersion& file) {
-      return earlier_change_times_.contains(file.file_id) &&
-             file.recovery_time_unix_ms < recovery_time_unix_ms_;
-    };
-    std::set<std::string> occupied_paths;
-    std::set<std::string> attacked_paths;
-    for (const EntryVersion& entry : history_.versions) {
-      if (!entry.is_original && entry.is_changed_by_no_purge_key) attacked_paths.insert(entry.path);
-      if (entry.is_original && !is_restored_to_earlier_time(entry))
-        occupied_paths.insert(entry.path);
-    }
-    for (EntryVersion& file : history_.versions) {
-      if (!is_restored_to_earlier_time(file)) continue;
-      std::string later_path = FindLaterPath(file.path, file.recovery_time_unix_ms);
-      // Another recovery may have returned the file by then, and an attack must not take its path.
-      if (occupied_paths.contains(later_path) || attacked_paths.contains(file.path)) continue;
-      std::string last_path = file.GetLastPath();
-      file.path = std::move(later_path);
-      file.renamed_path = last_path == file.path ? "" : std::move(last_path);
+  // Adds the earlier properties of the directories that existed at the recovery time.
+  void AddPropertyRecords() {
+    if (std::ranges::none_of(entries_, IsPropertyRecord)) return;
+    const std::set<std::string> original_paths = ListOriginalPaths();
+    for (const proto::TrashEntry& entry : entries_) {
+      if (!IsPropertyRecord(entry)) continue;
+      PathOrigin origin = FindOrigin(entry.path(), entry.sequence());
+      if (!IsEarly(entry.previous_change_time_unix_ns()) && !WasPresent(origin, original_paths))
+        continue;
+      EntryVersion record = {.path = entry.path(),
+                             .file_id = entry.trash_id(),
+                             .modification_time_unix_ns = entry.file().modification_time_unix_ns(),
+                             .trash_id = entry.trash_id(),
+                             .deletion_sequence = entry.sequence(),
+                             .departure_sequence = entry.sequence(),
+                             .is_directory = true,
+                             .is_original = true,
+                             .is_property_record = true};
+      MoveToOrigin(record, std::move(origin));
+      history_.versions.push_back(std::move(record));
     }
   }
 
@@ -347,13 +359,10 @@ class HistoryReader {
   std::set<std::string> affected_paths_;
   // By path and sequence: the rename by which a directory arrived, or null if one left.
   std::map<std::string, std::map<uint64_t, const proto::TrashEntry*>> directory_events_;
-  // The last deletion in each millisecond.
-  std::map<int64_t, uint64_t> sequences_by_time_;
-  // By id, for the files that are originals only by their earlier period: its start in ms.
-  std::map<uint64_t, int64_t> earlier_change_times_;
-  int64_t earliest_restored_time_unix_ms_ = recovery_time_unix_ms_;
-  // By path and sequence.
-  std::map<std::string, std::map<uint64_t, proto::TrashEntry>> earlier_events_;
+  // By id, for the versions that a recovery has restored since the recovery time.
+  std::map<uint64_t, proto::LinkHistory> link_histories_;
+  // A file whose history does not reach back to the recovery time.
+  std::string truncated_path_;
   bool has_renames_ = false;
   TreeHistory history_;
 };
@@ -364,15 +373,12 @@ Task<absl::StatusOr<TreeHistory>> ReadTreeHistory(ClientCore& core, std::string 
                                                   std::string live_root,
                                                   const std::vector<proto::TrashEntry>& entries,
                                                   int64_t recovery_time_unix_ms) {
-  HistoryReader reader(core, entries, recovery_time_unix_ms);
+  HistoryReader reader(core, entries, recovery_time_unix_ms, /*affected_paths=*/{});
   CO_ASSIGN_OR_RETURN(TreeHistory history, co_await reader.ReadHistory(root, live_root));
-  const int64_t restored_time_unix_ms = reader.GetEarliestRestoredTimeUnixMs();
-  if (live_root != root || restored_time_unix_ms == recovery_time_unix_ms) co_return history;
+  std::set<std::string> paths = reader.ListUnexaminedPaths(history);
+  if (paths.empty()) co_return history;
 
-  CO_ASSIGN_OR_RETURN(auto selection,
-                      co_await SelectTrashEntries(core, root, restored_time_unix_ms));
-  HistoryReader second_reader(core, entries, recovery_time_unix_ms);
-  if (!second_reader.AddEarlierEvents(std::move(selection.entries))) co_return history;
+  HistoryReader second_reader(core, entries, recovery_time_unix_ms, std::move(paths));
   history = {};
   co_return co_await second_reader.ReadHistory(std::move(root), std::move(live_root));
 }

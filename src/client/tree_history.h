@@ -25,6 +25,8 @@ struct EntryVersion {
   uint64_t file_id = 0;
   uint64_t version = 0;
   int64_t modification_time_unix_ns = 0;
+  // For a restored file, this and `is_changed_by_no_purge_key` are as of its first deletion since
+  // the recovery time.
   int64_t change_time_unix_ms = 0;
   // The time to which a recovery has restored it, or zero.
   int64_t recovery_time_unix_ms = 0;
@@ -42,6 +44,10 @@ struct EntryVersion {
   bool is_from_other_tree = false;
   // A recovery to the same time has restored it.
   bool is_recovered = false;
+  // It was in the trash at the recovery time, and a recovery to another time has restored it since.
+  bool was_in_trash = false;
+  // See IsPropertyRecord().
+  bool is_property_record = false;
   bool is_changed_by_no_purge_key = false;
 };
 

@@ -24,6 +24,8 @@ enum class Priority : uint8_t {
   kOriginal,
   // The newest, which is what the owner has stored since.
   kUnrestrictedKey,
+  // The newest. See EntryVersion::was_in_trash.
+  kWasInTrash,
   // The oldest, because each later one may be an attack on it.
   kNoPurgeKey,
 };
@@ -77,14 +79,16 @@ class TreeRecovery {
     if (version.is_original || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs) {
       return Priority::kOriginal;
     }
+    if (version.was_in_trash) return Priority::kWasInTrash;
     return version.is_changed_by_no_purge_key || version.is_directory ? Priority::kNoPurgeKey
                                                                       : Priority::kUnrestrictedKey;
   }
 
   std::tuple<Priority, uint64_t, uint64_t, uint64_t> GetSortKey(const EntryVersion& version) const {
     const Priority priority = GetPriority(version);
-    const bool prefers_newest =
-        priority == Priority::kRecovered || priority == Priority::kUnrestrictedKey;
+    const bool prefers_newest = priority == Priority::kRecovered ||
+                                priority == Priority::kUnrestrictedKey ||
+                                priority == Priority::kWasInTrash;
     return {priority, prefers_newest ? ~version.departure_sequence : version.departure_sequence,
             version.deletion_sequence, version.file_id};
   }
@@ -122,7 +126,7 @@ class TreeRecovery {
       if (file.is_directory) continue;
       const bool is_selected = !IsAtOrBelowFile(file.path) &&
                                !HasPathBelow(file_paths_, file.path) &&
-                               !(GetPriority(file) == Priority::kNoPurgeKey &&
+                               !(GetPriority(file) >= Priority::kWasInTrash &&
                                  original_directory_paths.contains(file.path));
       // Once restored here, the recovery of its own tree would not find it.
       if (is_selected && file.is_from_other_tree && !file.IsLive() && destination_ == root_) {
@@ -306,6 +310,7 @@ Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string r
     selection->entries.erase(selection->entries.begin(), first);
   }
   const auto moves_entries = [&](const proto::TrashEntry& entry) {
+    if (IsPropertyRecord(entry)) return false;
     if (!IsAtOrBelow(entry.path(), root)) {
       const std::string& new_path = entry.renamed_path();
       return (entry.file().is_directory() && IsAtOrBelow(root, entry.path())) ||
@@ -313,7 +318,11 @@ Task<absl::StatusOr<std::string>> WidenSelection(ClientCore& core, std::string r
     }
     return !entry.renamed_path().empty() && !IsAtOrBelow(entry.renamed_path(), root);
   };
-  if (std::ranges::none_of(selection->entries, moves_entries)) co_return root;
+  // A recovery to an earlier time may have undone an earlier rename.
+  if (std::ranges::none_of(selection->entries, moves_entries) &&
+      std::ranges::none_of(selection->earlier_renames, moves_entries)) {
+    co_return root;
+  }
   entries = std::move(selection->entries);
   co_return top_path;
 }
@@ -333,7 +342,7 @@ void NarrowHistory(TreeHistory& history, const std::string& root, bool keeps_anc
   }
   std::erase_if(history.versions, [&](const EntryVersion& version) {
     return !IsAtOrBelow(version.path, root) &&
-           !(keeps_ancestors && IsAtOrBelow(root, version.path) &&
+           !(keeps_ancestors && !version.is_property_record && IsAtOrBelow(root, version.path) &&
              (version.is_directory || (version.IsLive() && !version.IsRenamed())));
   });
 }
@@ -363,7 +372,7 @@ Task<absl::StatusOr<UndeleteTreeResult>> RecoverTree(ClientCore& core, std::stri
   std::vector<UndeleteConflict> conflicts;
   for (const proto::TrashEntry& entry : entries) {
     // The files of such a directory were not listed.
-    if (!entry.renamed_path().empty() &&
+    if (IsRenameRecord(entry) &&
         (IsAtOrBelow(entry.path(), root) || IsAtOrBelow(root, entry.path())) &&
         (!is_in_place || !IsAtOrBelow(entry.renamed_path(), scope))) {
       conflicts.push_back({entry.trash_id(), entry.path()});

@@ -156,33 +156,14 @@ def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp
     check_promise(path.exists(), "get deleted a file that was written since its listing")
 
 
-def test_recovery_restores_the_attributes_of_a_directory(add_team, tmp_path):
+def test_recovery_undoes_the_rename_of_a_rewritten_directory(add_team, tmp_path):
     recovery = Recovery(*add_team(), tmp_path)
-    recovery.write_files(recovery.key, {"file": b"original"})
-    recovery.run_change(recovery.owner, "attributes", "./", "--set=origin=owner")
+    recovery.write_files(recovery.owner, {"logs/current": b"first "})
     recovery.record_start_time()
-    recovery.write_files(recovery.key, {"file": b"garbage"})
-    recovery.run_change(recovery.key, "attributes", "./", "--set=origin=attacker")
+    recovery.run_change(recovery.owner, "append", "-", "./logs/current")
+    recovery.write_files(recovery.owner, {"logs/next": b"second"})
+    recovery.run_change(recovery.key, "mv", "./logs", "./hidden")
 
-    recovery.run_recovery()
+    recovery.try_recovery()
 
-    attributes = recovery.owner.get_report("stat", recovery.root)["attributes"]
-    check_promise(attributes == {"origin": "owner"}, f"the directory has {attributes}")
-
-
-def test_recovery_returns_to_a_time_between_alternating_recoveries(add_team, tmp_path):
-    recovery = Recovery(*add_team(), tmp_path)
-    start_times = []
-    for content in b"first", b"second":
-        recovery.write_files(recovery.owner, {"file": content})
-        recovery.record_start_time()
-        start_times.append(recovery.start_time)
-    recovery.start_time = start_times[0]
-    recovery.run_recovery()
-    recovery.record_start_time()
-
-    for recovery.start_time in start_times[1], *start_times, recovery.start_time:
-        recovery.run_recovery()
-
-    files = recovery.read_files()
-    check_promise(files == {"file": b"first"}, f"the tree has {files}")
+    check_promise("logs/current" in recovery.read_files(), "the directory keeps the key's name")

@@ -101,9 +101,8 @@ absl::Status Mutation::ExecuteWithKey(const Request& request, uint64_t key_id,
 absl::Status Mutation::ExecuteWithCopy(const Request& request) {
   ASSIGN_OR_RETURN(const std::optional<InodeSlot> slot, FindEndangeredFile(request));
   if (!slot) {
-    const bool records_rename =
-        request.has_rename() && tables_.cluster.HasFeatureLevel(kFeatureLevel5);
-    return records_rename ? RenameWithRecord(request.rename()) : Execute(request);
+    return tables_.cluster.HasFeatureLevel(kFeatureLevel5) ? ExecuteWithDirectoryRecord(request)
+                                                           : Execute(request);
   }
   if (const size_t segment_count = tables_.inodes[*slot].GetFile().extents.segments.GetCount();
       segment_count > kMaxImplicitCopySegments) {
@@ -121,27 +120,6 @@ absl::Status Mutation::ExecuteWithCopy(const Request& request) {
   const absl::Status status = Execute(request);
   if (!status.ok()) tree_.ReleaseInode(copy);
   return status;
-}
-
-absl::Status Mutation::RenameWithRecord(const proto::Rename& request) {
-  ASSIGN_OR_RETURN(const ResolvedPath source, ResolvePresentPath(tables_, caller_, request.source(),
-                                                                 proto::ACCESS_LEVEL_WRITE));
-  if (!tables_.inodes[source.slot].IsDirectory()) return Rename(request);
-  RETURN_IF_ERROR(tables_.teams.CheckQuota(source.team_id, {}, {.directory_count = 1}));
-  const int64_t change_time_unix_ns = GetArrivalTimeUnixNs(tables_.inodes, source.slot);
-  RETURN_IF_ERROR(Rename(request));
-  std::string renamed_path = GetInodePath(tables_, source.slot);
-  if (renamed_path == source.GetCanonicalPath()) return absl::OkStatus();
-  const InodeSlot record = tree_.CreateDirectory();
-  const Inode& directory = tables_.inodes[source.slot];
-  const std::string attributes = directory.extras.GetAttributes();
-  const int64_t modification_time_unix_ns = directory.modification_time_unix_ns;
-  Inode& inode = tables_.inodes.GetMutable(record);
-  inode.extras.SetAttributes(attributes);
-  inode.modification_time_unix_ns = modification_time_unix_ns;
-  inode.change_time_unix_ns = change_time_unix_ns;
-  tree_.TrashInode(record, source.GetCanonicalPath(), source.team_id, std::move(renamed_path));
-  return absl::OkStatus();
 }
 
 absl::Status Mutation::CheckOwnStagingFiles(const Request& request) const {

@@ -134,6 +134,46 @@ TEST_F(Level5KeyRestrictionsTest, RecordsTheRenameOfADirectoryAndOrdersDeletions
   EXPECT_GT(entries[0].sequence(), entries[1].sequence());
 }
 
+TEST_F(Level5KeyRestrictionsTest, LinkHistoryIsStoredAndChargedUntilTheNextChange) {
+  const auto get_memory_bytes = [&] { return GetState().GetMemoryBudget({}).GetClusterBytes(); };
+  const auto get_history = [&](const char* path) {
+    return Query(StrFormat("get_file_info {file {path: '%s'}}", path))->file().link_history();
+  };
+  const FileId file_id = PutFile("/video/a/file", 10)->file_id();
+  ASSERT_OK(Mutate("remove {path: '/video/a' recursive: true}"));
+  ASSERT_OK(Mutate(StrFormat(
+      "undelete {trash_id: %d destination: '/video/b/file' recovery_time_unix_ms: 1}", file_id)));
+  ASSERT_OK(Mutate("create_snapshot {source: '/video/b' destination: '/video/c'}"));
+  const int64_t memory_bytes = get_memory_bytes();
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+
+  EXPECT_EQ(get_memory_bytes(), memory_bytes);
+  ASSERT_EQ(get_history("/video/b/file").periods_size(), 1);
+  EXPECT_EQ(get_history("/video/b/file").periods(0).path(), "/video/a/file");
+  EXPECT_THAT(get_history("/video/c/file").periods(), IsEmpty());
+  ASSERT_OK(Mutate("rename {source: '/video/c/file' destination: '/video/c/next'}"));
+  ASSERT_OK(Mutate("update_file {file {path: '/video/b/file'} modification_time_unix_ns: 1}"));
+  EXPECT_THAT(get_history("/video/b/file").periods(), IsEmpty());
+  const int64_t final_bytes = get_memory_bytes();
+  EXPECT_LT(final_bytes, memory_bytes);
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_EQ(get_memory_bytes(), final_bytes);
+}
+
+TEST_F(Level5KeyRestrictionsTest, RecordsOnlyRealChangesOfADirectory) {
+  const auto set_attribute = [&](const char* key) {
+    return Mutate(StrFormat(
+        "update_file {file {path: '/video'} set_attributes {key: '%s' value: '1'}}", key));
+  };
+  AddKey("options {forbids_purge: true}");
+  ASSERT_OK(set_attribute("mirror.state"));
+  EXPECT_EQ(CountTrashEntries(), 0);
+  ASSERT_OK(set_attribute("origin"));
+  ASSERT_OK(set_attribute("origin"));
+  ASSERT_OK(LoadRecords(GetRecords(), GetState()));
+  EXPECT_EQ(CountTrashEntries(), 1);
+}
+
 TEST_F(Level5KeyRestrictionsTest, ReadOnlySnapshotsDoNotNest) {
   const auto create_snapshot = [&](const char* destination) {
     return Mutate(

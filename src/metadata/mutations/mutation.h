@@ -146,12 +146,18 @@ class Mutation {
   absl::Status CheckNoPurge(const proto::MutationRequest& request) const;
   // Refuses a `request` that changes or discards the staging file of another key.
   absl::Status CheckOwnStagingFiles(const proto::MutationRequest& request) const;
-  // These execute `request`, and leave in the trash what a recovery needs to undo it.
+  // Executes `request`, and leaves in the trash what a recovery needs to undo it.
   absl::Status ExecuteWithCopy(const proto::MutationRequest& request);
-  absl::Status RenameWithRecord(const proto::Rename& request);
   // Returns the file whose present state must be copied to the trash before `request`.
   absl::StatusOr<std::optional<InodeSlot>> FindEndangeredFile(
       const proto::MutationRequest& request) const;
+
+  // directory_records.cc
+  // Executes `request`. If that renames a directory or changes its attributes or storage rule,
+  // leaves an empty directory with the earlier properties in the trash.
+  absl::Status ExecuteWithDirectoryRecord(const proto::MutationRequest& request);
+  // Replaces the attributes and the storage rule of `directory`, and records the earlier ones.
+  absl::Status RestoreDirectoryProperties(InodeSlot directory, const InodeExtras& properties);
 
   // read_only_trees.cc
   bool IsReadOnlyTree(InodeSlot slot, TeamId team_id) const;

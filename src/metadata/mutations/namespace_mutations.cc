@@ -8,6 +8,7 @@
 #include "metadata/metadata_limits.h"
 #include "metadata/mutations/mutation.h"
 #include "metadata/namespace/recovery_times.h"
+#include "metadata/teams/key_path.h"
 
 namespace rackfs::metadata {
 namespace {
@@ -235,12 +236,15 @@ absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
     return absl::NotFoundError(
         absl::StrFormat("file id %d is not in the trash", request.trash_id()));
   }
-  const LinkPeriod period =
-      ExtendEarlierPeriod(tables_.inodes, source.slot, request.recovery_time_unix_ms());
+  proto::LinkHistory history = ExtendLinkHistory(tables_.inodes, source.slot);
   RETURN_IF_ERROR(RestoreInode(source.slot, source.team_id, request.destination()));
-  Inode& inode = tables_.inodes.GetMutable(source.slot);
-  inode.SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
-  inode.SetField(&RareInodeFields::earlier_period, period);
+  proto::LinkHistory::Period& period = *history.mutable_periods()->rbegin();
+  if (period.path() == GetInodePath(tables_, source.slot)) period.clear_path();
+  period.set_recovery_time_unix_ms(request.recovery_time_unix_ms());
+  period.set_restoration_sequence(tables_.inodes[source.slot].link_sequence);
+  tables_.inodes.GetMutable(source.slot)
+      .SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
+  tree_.SetLinkHistory(source.slot, std::make_shared<std::string>(history.SerializeAsString()));
   return absl::OkStatus();
 }
 
@@ -251,6 +255,12 @@ absl::Status Mutation::RecoverDirectory(InodeSlot source, const std::string& pat
   proto::CreateDirectory creation;
   creation.set_path(path);
   creation.set_create_parents(true);
+  if (const Detachment* record = extras.GetFields().detachment.get();
+      record != nullptr && record->renamed_path == record->path) {
+    ASSIGN_OR_RETURN(const ResolvedPath destination, ResolveWritablePath(path));
+    if (destination.IsPresent() && tables_.inodes[destination.slot].IsDirectory())
+      return RestoreDirectoryProperties(destination.slot, extras);
+  }
   *creation.mutable_attributes() = directory.attributes();
   RETURN_IF_ERROR(CreateDirectory(creation));
   if (const StorageRule rule = extras.GetFields().storage_rule; rule.is_set) {

@@ -43,6 +43,8 @@ void FileTree::AddEntry(InodeSlot slot, InodeSlot parent, std::string_view name)
   DetachInode(slot);
   ModifyInode(parent).modification_time_unix_ns = GetTimeUnixNs();
   Inode& inode = RecordChange(slot);
+  if (inode.extras.GetFields().link_history)
+    inode.SetField(&RareInodeFields::link_history, nullptr);
   inode.parent = parent;
   inode.name = InodeName(name);
   inode.link_sequence = tables_.IssueSequence();
@@ -88,14 +90,20 @@ void FileTree::ReleaseInode(InodeSlot slot) {
 Inode& FileTree::ModifyInode(InodeSlot slot) {
   RecordTreeChange(tables_, slot, ChangeHistory::Kind::kModified);
   tables_.copier.PreserveInode(slot);
+  if (tables_.inodes[slot].extras.GetFields().link_history) SetLinkHistory(slot, nullptr);
   return RecordChange(slot);
+}
+
+void FileTree::SetLinkHistory(InodeSlot slot, std::shared_ptr<const std::string> history) {
+  Inode& inode = tables_.inodes.GetMutable(slot);
+  const Usage old_usage = inode.GetUsage();
+  inode.SetField(&RareInodeFields::link_history, std::move(history));
+  AddUsage(slot, inode.GetUsage() - old_usage);
 }
 
 Inode& FileTree::RecordChange(InodeSlot slot) {
   Inode& inode = AdvanceChangeTime(slot);
   inode.is_changed_by_no_purge_key = has_no_purge_key_ && !inode.IsDirectory();
-  if (inode.extras.GetFields().earlier_period != LinkPeriod())
-    inode.SetField(&RareInodeFields::earlier_period, {});
   return inode;
 }
 

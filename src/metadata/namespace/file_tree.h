@@ -45,6 +45,8 @@ class FileTree {
   // Returns the inode for a change that does not affect its usage.
   Inode& ModifyInode(InodeSlot slot);
   void SetAttributes(InodeSlot slot, std::string_view attributes);
+  // No pending tree snapshot may still need `slot`.
+  void SetLinkHistory(InodeSlot slot, std::shared_ptr<const std::string> history);
 
   // Lets `change` alter the extents of a file. Pending tree snapshots see the result, so unless
   // ModifyContent() is the caller, the bytes of the file must stay the same.

@@ -146,6 +146,8 @@ struct Inode {
       byte_count += kDetachmentBytes + GetName().size() + 2 * detachment->path.size() +
                     detachment->renamed_path.size();
     }
+    if (const auto& history = extras.GetFields().link_history)
+      byte_count += kDetachmentBytes + history->size();
     if (IsDirectory()) return kDirectoryInodeBytes + static_cast<int64_t>(byte_count);
     const SegmentList& segments = GetFile().extents.segments;
     if (segments.GetCount() > 1) byte_count += segments.GetReferences().size_bytes();

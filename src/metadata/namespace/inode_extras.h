@@ -48,14 +48,6 @@ struct StorageRule {
   uint32_t min_age_seconds : 30 = 0;
 };
 
-// A period in which a file had its present content and path, and which a deletion ended.
-struct LinkPeriod {
-  bool operator==(const LinkPeriod&) const = default;
-
-  int64_t change_time_unix_ns = 0;
-  int64_t deletion_time_unix_ms = 0;
-};
-
 // The fields that have their default values in most inodes.
 struct RareInodeFields {
   bool operator==(const RareInodeFields&) const = default;
@@ -67,8 +59,8 @@ struct RareInodeFields {
   uint64_t rewrite_version = 0;
   // See proto::Undelete.
   int64_t recovery_time_unix_ms = 0;
-  // Set by a recovery, which advances the change time, and reset by the next change.
-  LinkPeriod earlier_period;
+  // A serialized proto::LinkHistory, which applies only if `recovery_time_unix_ms` is not zero.
+  std::shared_ptr<const std::string> link_history;
   // The team that is charged for the memory of a released inode. Not stored.
   TeamId releasing_team_id = kAdministratorTeamId;
   // Only for a directory.

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "metadata/namespace/inode_table.h"
+#include "proto/master.pb.h"
 
 // The times by which the recovery from a --no-purge key decides what a tree had at a given time.
 namespace rackfs::metadata {
@@ -13,10 +14,11 @@ int64_t GetSnapshotTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 // Returns the later of that time and the change time.
 int64_t GetArrivalTimeUnixNs(const InodeTable& inodes, InodeSlot slot);
 
-// Returns the period that the trashed file in `slot` keeps after a recovery: from its first arrival
-// with this content to its last deletion. That includes any earlier stay in the trash. A
-// `recovery_time_unix_ms` before its last arrival extends nothing.
-LinkPeriod ExtendEarlierPeriod(const InodeTable& inodes, InodeSlot slot,
-                               int64_t recovery_time_unix_ms);
+// Returns what the recoveries of `inode` have recorded.
+proto::LinkHistory DecodeLinkHistory(const Inode& inode);
+
+// Returns the history of the file in `slot`, which is at or below a trash entry, with the period
+// that the deletion has ended. That period has its path, but nothing about a recovery.
+proto::LinkHistory ExtendLinkHistory(const InodeTable& inodes, InodeSlot slot);
 
 }  // namespace rackfs::metadata

@@ -122,7 +122,8 @@ void TreeCopier::CopyEntry(InodeSlot directory, InodeSlot entry) {
   const InodeSlot slot = CopyInode(entry, copy.sequence, copy.is_by_no_purge_key);
   Inode& inode = inodes_.GetMutable(slot);
   inode.parent = directory;
-  inode.SetField(&RareInodeFields::earlier_period, {});
+  // The link history stays, because the usage of `directory` includes it.
+  inode.SetField(&RareInodeFields::recovery_time_unix_ms, 0);
   if (inode.IsDirectory()) inode.GetDirectory().snapshot_time_unix_ns = snapshot_time_unix_ns;
   inodes_.AttachInode(slot, InodeState::kLinked);
 }

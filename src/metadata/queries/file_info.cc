@@ -136,8 +136,7 @@ void FillFileInfo(const Tables& tables, TeamId caller, InodeSlot slot, proto::Fi
   info.set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
   const RareInodeFields& fields = inode.extras.GetFields();
   info.set_recovery_time_unix_ms(fields.recovery_time_unix_ms);
-  info.set_earlier_change_time_unix_ns(fields.earlier_period.change_time_unix_ns);
-  info.set_earlier_deletion_time_unix_ms(fields.earlier_period.deletion_time_unix_ms);
+  if (fields.link_history) *info.mutable_link_history() = DecodeLinkHistory(inode);
   info.set_retain_until_unix_ms(inode.GetRetainUntilUnixMs());
 }
 

@@ -26,7 +26,9 @@ std::string GetFirstKey(const std::string& prefix, const std::string& start_afte
 
 size_t EstimateEntryBytes(const Inode& inode) {
   const Detachment* detachment = inode.GetDetachment();
+  const std::string* link_history = inode.extras.GetFields().link_history.get();
   return inode.GetName().size() + inode.extras.GetAttributes().size() +
+         (link_history != nullptr ? link_history->size() : 0) +
          (detachment != nullptr ? detachment->path.size() + detachment->renamed_path.size() : 0);
 }
 

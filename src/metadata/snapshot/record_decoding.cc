@@ -47,9 +47,12 @@ class InodeDecoder {
     }
     RareInodeFields fields = {.retain_until_unix_ms = stored.retain_until_unix_ms(),
                               .rewrite_version = stored.file().rewrite_version(),
-                              .recovery_time_unix_ms = stored.file().recovery_time_unix_ms(),
-                              .earlier_period = {stored.file().earlier_change_time_unix_ns(),
-                                                 stored.file().earlier_deletion_time_unix_ms()}};
+                              .recovery_time_unix_ms = stored.file().recovery_time_unix_ms()};
+    if (const std::string& history = stored.file().link_history(); !history.empty()) {
+      if (!proto::LinkHistory().ParseFromString(history))
+        return MakeSnapshotError("the link history of a file is malformed");
+      fields.link_history = std::make_shared<std::string>(history);
+    }
     if (stored.has_detachment()) {
       ASSIGN_OR_RETURN(fields.detachment, DecodeDetachment(stored.detachment()));
     }

@@ -121,10 +121,7 @@ void EncodeInode(const Inode& inode, proto::StoredInode& stored) {
     stored.mutable_file()->set_is_changed_by_no_purge_key(inode.is_changed_by_no_purge_key);
     const RareInodeFields& fields = inode.extras.GetFields();
     stored.mutable_file()->set_recovery_time_unix_ms(fields.recovery_time_unix_ms);
-    stored.mutable_file()->set_earlier_change_time_unix_ns(
-        fields.earlier_period.change_time_unix_ns);
-    stored.mutable_file()->set_earlier_deletion_time_unix_ms(
-        fields.earlier_period.deletion_time_unix_ms);
+    if (fields.link_history) stored.mutable_file()->set_link_history(*fields.link_history);
   }
 }
 

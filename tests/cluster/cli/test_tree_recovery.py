@@ -1,5 +1,6 @@
 """`undelete -r --oldest` after the changes of a --no-purge key."""
 
+import itertools
 import os
 import random
 import time
@@ -8,6 +9,8 @@ from datetime import datetime, timezone
 import pytest
 
 from local_cluster import CommandLine, wait_until
+
+SEED_COUNT = int(os.environ.get("RACKFS_RECOVERY_SEED_COUNT", 4))
 
 
 class Recovery:
@@ -445,7 +448,120 @@ def test_third_recovery_restores_the_state_of_the_first(recovery):
     assert recovery.read_files() == {"first/file": b"garbage"}
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("RACKFS_RECOVERY_SEED_COUNT", 4))))
+def test_recovery_returns_to_a_time_between_alternating_recoveries(recovery):
+    start_times = []
+    for content in b"first", b"second":
+        recovery.write_files(recovery.owner, {"file": content})
+        recovery.record_start_time()
+        start_times.append(recovery.start_time)
+    recovery.start_time = start_times[0]
+    recovery.run_recovery()
+    recovery.record_start_time()
+
+    for recovery.start_time in start_times[1], *start_times, recovery.start_time:
+        recovery.run_recovery()
+
+    assert recovery.read_files() == {"file": b"first"}
+
+
+def test_restored_file_does_not_return_to_the_path_of_a_purged_rename(recovery):
+    recovery.write_files(recovery.owner, {"data/file": b"original"})
+    recovery.record_start_time()
+    earlier_time = recovery.start_time
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "mv", "./data", "./hidden")
+    recovery.run_recovery()
+    recovery.run_change(recovery.owner, "trash", "purge", "./")
+    recovery.write_files(recovery.key, {"data/file": b"garbage"})
+
+    recovery.start_time = earlier_time
+    recovery.run_recovery()
+
+    assert recovery.read_files() == {"data/file": b"original"}
+
+
+def test_time_before_the_recorded_recoveries_is_refused(recovery):
+    recovery.write_files(recovery.owner, {"file": b"original"})
+    recovery.record_start_time()
+    earlier_time = recovery.start_time
+    recovery.record_start_time()
+    for _ in range(33):
+        recovery.run_change(recovery.key, "rm", "./file")
+        recovery.run_recovery()
+
+    recovery.start_time = earlier_time
+    result = recovery.try_recovery()
+
+    assert result.returncode == 1 and b"restored too often" in result.stderr
+    assert recovery.read_files() == {"file": b"original"}
+
+
+@pytest.mark.parametrize("renames", [False, True])
+def test_properties_of_a_directory_are_restored(recovery, renames):
+    def get_properties():
+        path = f"{recovery.root}/data"
+        return (recovery.owner.get_report("stat", path)["attributes"],
+                recovery.owner.get_report("storage-class", path))
+
+    recovery.write_files(recovery.key, {"data/file": b"original"})
+    recovery.run_change(recovery.owner, "attributes", "./data", "--set=origin=owner")
+    states = []
+    for value in "first", "second":
+        recovery.record_start_time()
+        states.append((recovery.start_time, get_properties()))
+        recovery.write_files(recovery.key, {"data/file": b"garbage"})
+        recovery.run_change(recovery.key, "attributes", "./data", f"--set=origin={value}",
+                            f"--set={value}=1")
+        recovery.run_change(recovery.key, "storage-class", "./data", "standard")
+    if renames:
+        recovery.run_change(recovery.key, "mv", "./data", "./hidden")
+
+    for recovery.start_time, expected_properties in states[0], *states, states[0]:
+        recovery.run_recovery()
+        assert get_properties() == expected_properties
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_random_recoveries_restore_the_files_of_their_times(recovery, seed):
+    generator = random.Random(seed)
+    contents = (b"%d" % index for index in itertools.count())
+
+    def choose_path():
+        return "./" + "/".join(generator.choices("abc", k=generator.choice([1, 1, 2, 2, 3])))
+
+    def change_tree():
+        for _ in range(6):
+            path = choose_path()
+            rename = "mv", "--overwrite", "-T", path, choose_path()
+            write = "put", "-p", "--overwrite", "-", path
+            recovery.try_change(recovery.key, *generator.choice([
+                ("rm", "-r", path), write, write, ("append", "-", path), rename, rename, rename]),
+                stdin=next(contents))
+
+    for _ in range(10):
+        recovery.try_change(recovery.owner, "put", "-p", "-", f"{choose_path()}/b",
+                            stdin=next(contents))
+    states = {}
+    for index in range(12):
+        if index in (0, 1, 2, 5, 8):
+            recovery.record_start_time()
+            states[recovery.start_time] = recovery.read_files()
+        if index < 3 or generator.random() < 0.5:
+            change_tree()
+        if index < 2:
+            continue
+        recovery.start_time = generator.choice(sorted(states))
+        prefix = generator.choice(["", "", "", "a/", "b/"])
+        result = recovery.try_recovery(path=f"{recovery.root}/{prefix}")
+        if prefix and b"not restored" in result.stderr:
+            continue
+        assert result.returncode == 0 or b"the trash has no entry" in result.stderr
+        expected_files = {name: content for name, content in states[recovery.start_time].items()
+                          if name.startswith(prefix)}
+        assert expected_files.items() <= recovery.read_files().items(), f"index={index}"
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_random_changes_are_undone(recovery, seed):
     generator = random.Random(seed)
 
