@@ -15,24 +15,30 @@ class LinkCheckTest : public ControlTest {
  protected:
   LinkCheckTest() { options_.master.chunk_bytes = 64 * kMiB; }
 
-  // Reports every disk once a second, as a faulty client might. Returns all servers that the status
-  // has called slow meanwhile.
-  Names ReportAllDisks(Duration duration) {
-    const ServerTable& servers =
-        cluster_->FindLeader()->master->GetState()->GetClusterState().GetServers();
+  const ServerTable& GetServers() {
+    return cluster_->FindLeader()->master->GetState()->GetClusterState().GetServers();
+  }
+
+  void ReportDisks(DiskIndex begin_index, DiskIndex end_index) {
     proto::CheckLinksRequest request;
-    for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk)
-      request.add_disk_ids(servers.GetDisk(disk).disk_id);
+    for (DiskIndex disk = begin_index; disk < end_index; ++disk)
+      request.add_disk_ids(GetServers().GetDisk(disk).disk_id);
     Runtime& runtime = client_.process->GetRuntime();
     if (rpc_ == nullptr)
       rpc_ =
           &client_.process->CreateComponent<RpcClient>(runtime, cluster_->GetServerClientOptions());
+    EXPECT_OK(client_.RunTask(rpc_->Call(kCheckLinksMethod,
+                                         SimulatedCluster::GetAddress(*cluster_->FindLeader()),
+                                         request, {.deadline = runtime.GetTime() + 10s})));
+  }
+
+  // Reports every disk once a second, as a faulty client might. Returns all servers that the status
+  // has called slow meanwhile.
+  Names ReportAllDisks(Duration duration) {
     Names names;
     for (const TimePoint end_time = GetWorld().GetTime() + duration;
          GetWorld().GetTime() < end_time; GetWorld().RunFor(1s)) {
-      EXPECT_OK(client_.RunTask(rpc_->Call(kCheckLinksMethod,
-                                           SimulatedCluster::GetAddress(*cluster_->FindLeader()),
-                                           request, {.deadline = runtime.GetTime() + 10s})));
+      ReportDisks(0, GetServers().GetDiskCount());
       names.merge(ListSlowServers());
     }
     return names;
@@ -65,6 +71,26 @@ TEST_F(LinkCheckTest, OnlyTheServerWithTheSlowLinkIsNamedUntilItRecovers) {
   GetWorld().RunFor(10s);
 
   EXPECT_EQ(ListSlowServers(), Names());
+}
+
+// A burst of load makes the transfers of all servers late at once.
+TEST_F(LinkCheckTest, EarlierReportsOfManyServersDoNotDelayTheCheckOfASlowOne) {
+  options_.rack_count = 10;
+  options_.chunkservers_per_rack = 60;
+  StartCluster(1);
+  const DiskIndex slow_disk = GetServers().GetDiskCount() - 1;
+  const std::string name =
+      GetServers().GetServer(GetServers().GetDisk(slow_disk).server_index).name;
+  for (DiskIndex disk = 0; disk < slow_disk; disk += kMaxCheckedDiskCount)
+    ReportDisks(disk, std::min<DiskIndex>(disk + kMaxCheckedDiskCount, slow_disk));
+  InjectFault(cluster_->GetNode(name), SlowServerFault::kSlowLink);
+
+  for (const TimePoint end_time = GetWorld().GetTime() + kMaxSlowServerDelay;
+       GetWorld().GetTime() < end_time; GetWorld().RunFor(500ms)) {
+    ReportDisks(slow_disk, slow_disk + 1);
+  }
+
+  EXPECT_EQ(ListSlowServers(), Names({name}));
 }
 
 TEST_F(LinkCheckTest, ServerThatReachesNoPeerCondemnsNoneOfThem) {

@@ -28,6 +28,9 @@ constexpr size_t kMaxRunningCheckCount = 16;
 constexpr Duration kMinCheckDuration = 250ms;
 constexpr Duration kMinCheckInterval = 1s;
 constexpr Duration kSlowServerCheckInterval = 5s;
+// A transfer that stays late is reported again within this time. Older requests expire, or a burst
+// of load on thousands of servers would delay every later check by minutes.
+constexpr Duration kRequestLifetime = 2s;
 // Where all links are slow, measurements take this fraction of the time.
 constexpr int kInconclusiveTimeDivisor = 10;
 
@@ -41,9 +44,9 @@ LinkChecker::LinkChecker(LeaderContext& context, std::function<void(ServerIndex)
 void LinkChecker::RequestCheck(ServerIndex server_index) {
   const proto::Heartbeat* heartbeat = FindRecentHeartbeat(server_index);
   if (heartbeat == nullptr || heartbeat->is_link_busy() || IsSlow(server_index)) return;
-  if (!requested_servers_.insert(server_index).second) return;
-  const TimePoint check_time = check_times_[server_index];
-  queue_.Schedule(server_index, std::max(check_time, context_.GetTime()) - context_.GetTime());
+  const TimePoint due_time = std::max(check_times_[server_index], context_.GetTime());
+  if (request_expiry_times_.insert_or_assign(server_index, due_time + kRequestLifetime).second)
+    queue_.Schedule(server_index, due_time - context_.GetTime());
 }
 
 void LinkChecker::RequestChecks(std::span<const DiskIndex> disks) {
@@ -94,6 +97,12 @@ bool LinkChecker::IsSlow(ServerIndex server_index) const {
 
 Task<absl::Status> LinkChecker::CheckServer(ServerIndex server_index) {
   const TimePoint start_time = context_.GetTime();
+  if (const auto request = request_expiry_times_.find(server_index);
+      request != request_expiry_times_.end() && request->second < start_time &&
+      !IsSlow(server_index)) {
+    request_expiry_times_.erase(request);
+    co_return absl::OkStatus();
+  }
   const uint64_t boot_id = context_.GetServers().GetServer(server_index).boot_id;
   Verdict verdict = Verdict::kUnknown;
   int slow_count = 0;
@@ -117,7 +126,7 @@ Task<absl::Status> LinkChecker::CheckServer(ServerIndex server_index) {
   if (IsSlow(server_index)) queue_.Schedule(server_index, kSlowServerCheckInterval);
   // A verdict takes a moment to reach the catalog.
   co_await context_.Sleep(std::max<Duration>(kMinCheckDuration - duration, kMinCheckDuration / 2));
-  requested_servers_.erase(server_index);
+  request_expiry_times_.erase(server_index);
   co_return absl::OkStatus();
 }
 

@@ -6,7 +6,6 @@
 #include <span>
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "master/control/work_queue.h"
 #include "proto/link_check.pb.h"
@@ -28,7 +27,7 @@ class LinkChecker {
   // Checks the servers of a late transfer soon, unless their traffic explains the delay, or the
   // silence of another one.
   void RequestChecks(std::span<const DiskIndex> disks);
-  bool HasRequestedChecks() const { return !requested_servers_.empty(); }
+  bool HasRequestedChecks() const { return !request_expiry_times_.empty(); }
   // Checks the servers of the disks that `heartbeat` reports, and its sender.
   void RecordReports(ServerIndex sender_index, const proto::Heartbeat& heartbeat);
   proto::CheckLinksResponse CheckLinks(const proto::CheckLinksRequest& request);
@@ -58,8 +57,8 @@ class LinkChecker {
   WorkQueue<ServerIndex> queue_;
   // The boot that was measured. A restart ends the verdict.
   absl::btree_map<ServerIndex, uint64_t> slow_boot_ids_;
-  // Those whose check waits or runs, apart from the periodic checks of slow servers.
-  absl::btree_set<ServerIndex> requested_servers_;
+  // Has the servers whose check waits or runs, apart from the periodic checks of slow servers.
+  absl::btree_map<ServerIndex, TimePoint> request_expiry_times_;
   // The earliest start of a server's next check.
   absl::btree_map<ServerIndex, TimePoint> check_times_;
   absl::btree_map<ServerIndex, TimePoint> witness_times_;
