@@ -53,6 +53,30 @@ The repair is short: its copies ran for 6 and 11 s, and the dead timeout is most
 alone needs 1.7 s and only 74 pairs of servers held the sources. Both builds end at their bounds, within the resolution of the measurement.
 The ends of the bulk phases are a few files or one client with steal, so their differences show no gain.
 
+## The full count after the later fixes
+
+One run of 6ce9c7e1, on **other machines** and without a run of an earlier build beside it, so a difference from the table above can be that of the machines. Steal was 3, 13 and 37%.
+
+| Measure | 6ce9c7e1 | Required |
+|---|---|---|
+| Store 80.5 GB, s; until 90% of the clients had finished | 63.3; 36.4 | |
+| p99 of the mix, s; times that while copies run | 0.85; 1.06 | 2 |
+| Repair, s; its bound | 34; 35 | |
+| Peak on a link: repair; encoding | 23.3%; 22.9% | 25% |
+| p99 of shared files with the cache; without, s | 2.7; 3.0 | Not slower |
+| Overload: p99 of refusals; of admitted requests, s | **7.3; 15.6** | 1; idle + 2 |
+| Overload: goodput of 9,180 MB/s | **7,234** | 90% |
+| Restart: all servers live, s | 20 | |
+| Restart: p99; longest request, s | 12.5; **28.2** | 15 |
+| Busiest rack's new replicas, times its share: in the first 55 s; in the next 20 | **2.1**; 1.6 | 2 |
+
+- **The restart still misses.** 98 of its 57,724 requests took over 15 s, and three over 20 s. The first 240 servers were live 3 s after the return of the power, so the earlier pause is gone.
+  The leader then registered only 700 a second, without steal, beside the backlog of 60,000 metadata operations/s. Clients refused 22,554 of those operations, 0.5%, for their own backlog; the earlier run refused none.
+- **No healthy server was named as slow,** but the requests for link checks [queued for minutes](bugs/link-checks-queue-for-minutes.md). Two encodings left a disk as slow.
+- One of 1,600 uploads took 63 s, and the next 40 s. It was not traced. It outlasted its phase, so the first bulk read did not find that file.
+- The p99 of shared files is that of one client with 19 to 25% steal. The median client had 0.37 s with the cache and 0.48 s without.
+- No read returned wrong bytes, no node exited, and no live server was declared dead. The final `fsck` found no lost or unavailable file, and 60 under-replicated ones; the three that were inspected had a suspect server.
+
 ## The brief's proportions
 
 Two sets of machines each ran both builds, in opposite order. Each cell has the first set, then the second.

@@ -160,3 +160,42 @@ waited for the remainder. The waiting requests are a mean over the whole phase a
 - Nodes that exited: []
 - Load processes by exit status; -9 means that requests remained pending, which the table omits: {}
 - 30 machines; the last was ready at -21 s. Steal in % (median, 90%, highest): 8.06, 21.4, 31.7.
+
+## 12,000 chunkservers, 6ce9c7e1
+
+| Phase | Time / limit, s | 50%, 90%, last, s | Median (busiest) rack: uplink; its busiest host; CPU; disk. Clients' CPU | Mean count of waiting requests | The last |
+|---|---|---|---|---|---|
+| start: live servers | 15 | 8, 14, 15 | 0% (0%); 0% (0%); 14% (37%); 2% (36%). 4% (8%) | master leader_work 2317, master leader_background 54, master rpc_send 32, master paxos_commit 23 | The masters answered after 3 s; busiest CPU 27% |
+| store: 80.5 GB, 1600 of 1600 files | 63.3 / 20.1 | Clients: 27.3, 36.4, 63.3. Files: 22.4, 25.3, 63.3 | 60% (70%); 10% (13%); 43% (61%); 3% (15%). 27% (39%) | master leader_work 1460, rpc_send 564, write_credit 293, disk_thread 31 | 5 files; the last client had 21% CPU and 6% steal |
+| read: 80.5 GB, 1599 of 1600 files | 13.2 / 6.7 | Clients: 8.78, 10.9, 13.2. Files: 7.62, 9.83, 13.2 | 84% (109%); 26% (34%); 27% (55%); 1% (12%). 61% (76%) | master leader_work 3200, rpc_reply 601, disk_thread 6, rpc_send 3 | 49 files; the last client had 45% CPU and 43% steal |
+| repair: 1.7 GB, 114 copies | 34 / even spread 31, busiest source rack 32, busiest source server 33, bound 35 | Copies: 31.6, 32.8, 34 | 55% (67%); 20% (24%); 32% (70%); 3% (14%). 38% (55%) | master leader_work 8304, background_bandwidth 447, rpc_send 43, rpc_reply 14 | 80 pairs of sources; the busiest rack sent 35 MB, the median 0; all 1.8 GB |
+| restart: live servers | 20 | 12, 18, 20 | 31% (62%); 15% (27%); 28% (62%); 3% (12%). 43% (71%) | master leader_work 3360, background_bandwidth 1324, master paxos_read_index 598, master query_fairness 416 | The masters answered after 3 s; busiest CPU 40% |
+| verify: 80.5 GB, 1600 of 1600 files | 14.9 / 6.7 | Clients: 8.58, 10.2, 14.9. Files: 6.82, 9.4, 14.9 | 83% (112%); 28% (39%); 32% (59%); 3% (18%). 57% (75%) | master leader_work 2288, background_bandwidth 1769, rpc_reply 440, disk_thread 8 | 96 files; the last client had 44% CPU and 47% steal |
+
+| Requests | Offered, completed MB/s | Median, p99, longest, s | p99 of the median client, s | Refused (p99, longest, s); dropped; failed | Median (busiest) rack: uplink; its busiest host; CPU; disk. Clients' CPU | Mean count of waiting requests | The slowest 1% |
+|---|---|---|---|---|---|---|---|
+| mix | 4581, 4593 | 0.208, 0.851, 2.08 | 0.843 | 1 (0.253, 0.253); 0; 0 | 53% (67%); 20% (24%); 31% (68%); 2% (17%). 39% (51%) | master leader_work 4814, rpc_send 48, background_bandwidth 27, rpc_reply 18 | 100% appends; 80% arrived from 4 to 26 s; 4% on one client, with 4% steal |
+| from the fault to the end of the repair | 4584, 4579 | 0.203, 0.859, 4.17 | 0.837 | 9 (0.196, 0.196); 0; 0 | 54% (66%); 20% (24%); 32% (68%); 2% (15%). 38% (55%) | master leader_work 8304, background_bandwidth 447, rpc_send 43, rpc_reply 14 | 97% appends; 80% arrived from 4 to 32 s; 5% on one client, with 17% steal |
+| from the dead timeout to the end of the repair | 4628, 4637 | 0.211, 0.901, 1.52 | 0.837 | 2 (0.042, 0.042); 0; 0 | 58% (81%); 22% (34%); 34% (76%); 3% (19%). 38% (60%) | master leader_work 8304, background_bandwidth 447, rpc_send 43, rpc_reply 14 | 88% appends; 80% arrived from 0 to 3 s; 18% on one client, with 40% steal |
+| shared | 4802, 4793 | 0.18, 2.74, 7.98 | 0.371 | 21 (2.06, 2.06); 0; 0 | 42% (82%); 20% (35%); 22% (39%); 1% (8%). 46% (71%) | master leader_work 10864, background_bandwidth 737, rpc_reply 51, disk_thread 6 | 0% appends; 80% arrived from 6 to 24 s; 76% on one client, with 25% steal |
+| shared_without_cache | 4803, 4759 | 0.182, 2.98, 9.45 | 0.478 | 71 (0.462, 0.462); 0; 0 | 42% (87%); 20% (84%); 22% (39%); 1% (14%). 46% (71%) | background_bandwidth 947, rpc_reply 62, disk_thread 9, master paxos_read_index 4 | 0% appends; 80% arrived from 9 to 24 s; 53% on one client, with 19% steal |
+| overload | 11779, 7234 | 4.16, 15.6, 33.2 | 14.4 | 5114 (7.31, 14.9); 542; 0 | 133% (157%); 21% (28%); 63% (80%); 4% (25%). 74% (76%) | rpc_reply 4858, rpc_send 1640, master leader_work 737, background_bandwidth 545 | 65% appends; 80% arrived from 3 to 7 s; 15% on one client, with 26% steal |
+| encoding | 4647, 4688 | 0.322, 2.3, 8.48 | 1.61 | 11 (0.563, 0.563); 0; 0 | 72% (86%); 19% (25%); 62% (80%); 4% (15%). 41% (67%) | background_bandwidth 5486, rpc_send 619, master leader_work 533, rpc_reply 120 | 52% appends; 80% arrived from 4 to 18 s; 44% on one client, with 53% steal |
+| restart | 2041, 2045 | 0.22, 12.5, 28.2 | 12.3 | 3 (0.207, 0.207); 0; 0 | 24% (40%); 13% (16%); 22% (48%); 2% (10%). 37% (62%) | master leader_work 3360, background_bandwidth 1324, master paxos_read_index 598, master query_fairness 416 | 96% appends; 80% arrived from 12 to 15 s; 7% on one client, with 24% steal |
+| after_restart | 2005, 2007 | 0.156, 0.739, 1.82 | 0.61 | 0; 0; 0 | 23% (39%); 14% (18%); 21% (54%); 2% (15%). 24% (42%) | background_bandwidth 1519, master paxos_read_index 67, master paxos_commit 12, disk_thread 9 | 64% appends; 80% arrived from 2 to 19 s; 36% on one client, with 26% steal |
+
+- The p99 is 1.01 times that of `mix` from the fault on, and 1.06 times from the dead timeout on.
+- Peak of the background copies in one second of `repair`: uplink_in 22.2% (above the cap in 0), uplink_out 22.5% (above the cap in 0), host_in 23.3% (above the cap in 0), host_out 23.3% (above the cap in 0) of 15999 rack-seconds.
+- Peak of the background copies in one second of `encoding`: uplink_in 22.9% (above the cap in 0), uplink_out 20.1% (above the cap in 0), host_in 22.0% (above the cap in 0), host_out 2.1% (above the cap in 0) of 4974 rack-seconds.
+- At the end of `encoding`: 0 stripes with 0.0 GB, and 390 pending.
+- `store`: the busiest rack got 1.1 times its share of 16145 new replicas, and 1.2 times its share of the bytes.
+- `mix`: the busiest rack got 1.5 times its share of 8661 new replicas, and 1.5 times its share of the bytes.
+- `restart`: the busiest rack got 2.1 times its share of 10118 new replicas, and 1.9 times its share of the bytes.
+- `after_restart`: the busiest rack got 1.6 times its share of 2449 new replicas, and 1.6 times its share of the bytes.
+- Metadata load through the restart, from 50 clients: 59618 operations/s, 22554 errors, longest wait 11.7 s.
+- Records of the restart that were read back: 13211; failed: 0.
+- fsck: {'is_complete': True, 'is_parity_verified': False, 'checked_files': 1601, 'checked_bytes': 362371092752, 'bytes_without_parity': 362371092752, 'recoverable_files': 0, 'under_replicated_files': 60, 'unavailable_files': 0, 'lost_files': 0}
+- Most dead servers: 60; the lost rack has 60.
+- Nodes that exited: []
+- Load processes by exit status; -9 means that requests remained pending, which the table omits: {'metadata 1': 46, 'before_restart -9': 11, 'shared_without_cache -9': 1}
+- 255 machines; the last was ready at -48 s. Steal in % (median, 90%, highest): 2.61, 12.7, 36.7.
