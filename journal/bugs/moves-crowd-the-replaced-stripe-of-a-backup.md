@@ -18,7 +18,7 @@ If the only positions that it allows have the parity of the new stripe, that par
 | Three copies for held members | 14 more chunks for one vacancy in a stripe of 18, when space is short. It needs level 5 |
 | A held member does not move | Every drain would wait for the next backup, and at level 4 the remaining members are not held |
 
-**Why the simulator missed it.** `--check-margins` measures only the newest state, for referenced chunks. It would have to measure the stripes of a backup on the current disks, and to take backups during the load. It still does not.
+**Why the simulator missed it.** `--check-margins` measures only the newest state, for referenced chunks. It would have to measure the stripes of a backup on the current disks, and to take backups during the load. `BackupStripeTest` now does both.
 
 **Tests.** `StripeReleaseTest.DrainsKeepTheLimitsOfTheReplacedColdStripeOfTheBackup`, `DrainsKeepTheSpreadOfTheReplacedStandardStripeOfTheBackup` and `ColdStripeTest.ReplacedStripeIsRetiredWhileItsParityIsHeld`.
 

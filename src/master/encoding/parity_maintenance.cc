@@ -6,6 +6,7 @@
 #include "master/encoding/cold_encoder.h"
 #include "master/encoding/copy_reducer.h"
 #include "master/encoding/copy_restorer.h"
+#include "master/encoding/retired_stripe_spreader.h"
 #include "master/encoding/stripe_encoder.h"
 #include "master/encoding/stripe_reclaimer.h"
 #include "master/encoding/stripe_takeover.h"
@@ -31,6 +32,7 @@ Task<> RunTerm(std::shared_ptr<LeaderTerm> term, const MetadataState& state,
   tasks.Spawn(cold_encoder.RunPasses());
   tasks.Spawn(reducer.ReduceContinuously());
   tasks.Spawn(restorer.RestoreContinuously());
+  tasks.Spawn(SpreadRetiredStripes(*term, settings));
   co_await encoder.RunPasses();
   co_await tasks.Join();
 }

@@ -7,6 +7,7 @@ namespace rackfs {
 void RetiredStripes::AddStripe(Stripe stripe, bool is_persistent) {
   const auto entry = std::make_shared<const Stripe>(std::move(stripe));
   for (const ChunkId chunk_id : entry->chunk_ids) members_[{chunk_id, entry->stripe_id}] = entry;
+  stripes_[entry->stripe_id] = entry;
   if (is_persistent) persistent_stripes_[entry->stripe_id] = entry;
 }
 
@@ -19,6 +20,7 @@ void RetiredStripes::RemoveStripeOfParity(ChunkId chunk_id) {
   }
   const std::shared_ptr<const Stripe> stripe = member->second;
   for (const ChunkId member_id : stripe->chunk_ids) members_.erase({member_id, stripe->stripe_id});
+  stripes_.erase(stripe->stripe_id);
   persistent_stripes_.erase(stripe->stripe_id);
 }
 

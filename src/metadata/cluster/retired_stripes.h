@@ -26,9 +26,11 @@ class RetiredStripes {
 
   // Ordered by id. Some of their data members may no longer exist.
   StripeList ListStripesOfChunk(ChunkId chunk_id) const;
+  const StripeMap& GetStripes() const { return stripes_; }
   const StripeMap& GetPersistentStripes() const { return persistent_stripes_; }
 
  private:
+  StripeMap stripes_;
   StripeMap persistent_stripes_;
   absl::btree_map<std::pair<ChunkId, StripeId>, std::shared_ptr<const Stripe>> members_;
 };

@@ -284,15 +284,18 @@ bool StripeSpreadTracker::IsColdCopy(ChunkId chunk_id, const DiskList& kept_disk
           context_.GetState().GetStripes().IsCommittedMember(chunk_id, proto::STORAGE_CLASS_COLD));
 }
 
-StripeList StripeSpreadTracker::ListRetiredStripes(ChunkId chunk_id) const {
+bool StripeSpreadTracker::IsRetiredStripeNeeded(const Stripe& stripe) const {
   const ClusterState& state = context_.GetState();
+  return state.GetBackupHolds().MayContainCommand(stripe.commit_log_index) ||
+         stripe.commit_log_index <= state.GetEpochStartLogIndex() ||
+         state.GetMemberHolds().IsHeld(stripe.chunk_ids.back());
+}
+
+StripeList StripeSpreadTracker::ListRetiredStripes(ChunkId chunk_id) const {
   StripeList stripes;
-  for (const Stripe* stripe : state.GetRetiredStripes().ListStripesOfChunk(chunk_id)) {
-    if (state.GetBackupHolds().MayContainCommand(stripe->commit_log_index) ||
-        stripe->commit_log_index <= state.GetEpochStartLogIndex() ||
-        state.GetMemberHolds().IsHeld(stripe->chunk_ids.back())) {
-      stripes.push_back(stripe);
-    }
+  for (const Stripe* stripe :
+       context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id)) {
+    if (IsRetiredStripeNeeded(*stripe)) stripes.push_back(stripe);
   }
   return stripes;
 }

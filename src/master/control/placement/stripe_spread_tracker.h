@@ -83,14 +83,19 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
   // True if a stripe with `spread` has two members on one server set, or is weaker than a new one.
   bool IsSpreadAwaited(StripeSpread spread) const;
 
- private:
-  // The retired stripes of the chunk that the latest backup or a lagging master may contain.
-  StripeList ListRetiredStripes(ChunkId chunk_id) const;
-  // The cold ones of these, preceded by the chunk's committed cold stripe.
-  StripeList ListColdStripes(ChunkId chunk_id) const;
+  // True if the latest backup or a lagging master may contain the retired `stripe`.
+  bool IsRetiredStripeNeeded(const Stripe& stripe) const;
   // Returns how well a member on `disks` suits `stripe`, up to its target. A cold stripe has only
   // the lowest and the highest spread.
   StripeSpread RateMember(const Stripe& stripe, ChunkId chunk_id, const DiskList& disks) const;
+  // Returns evenly spaced writable disks, which in a small cluster are all.
+  DiskList SampleWritableDisks() const;
+
+ private:
+  // The retired stripes of the chunk that are needed.
+  StripeList ListRetiredStripes(ChunkId chunk_id) const;
+  // The cold ones of these, preceded by the chunk's committed cold stripe.
+  StripeList ListColdStripes(ChunkId chunk_id) const;
   // These two omit the members in `omitted_ids`. The second appends a disk of each member without a
   // position to `excess_disks`, unless that is null.
   ColdOccupancy BuildColdOccupancy(const Stripe& stripe,
@@ -99,8 +104,6 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
                              DiskList* excess_disks = nullptr) const;
   // Returns no excess if the other members of the cold `stripe` can leave room on `disk`.
   ColdExcess ComputeColdExcess(const Stripe& stripe, ChunkId chunk_id, DiskIndex disk) const;
-  // Returns evenly spaced writable disks, which in a small cluster are all.
-  DiskList SampleWritableDisks() const;
   // True if the next replica of the chunk is the one that counts for its cold stripe.
   bool IsColdCopy(ChunkId chunk_id, const DiskList& kept_disks) const;
   // Omits those that a proposed trim removes.
