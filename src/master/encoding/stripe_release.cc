@@ -11,6 +11,9 @@ namespace rackfs {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+// A hold lasts until the next backup, or for trash.lifetime. A longer lifetime must not take the
+// parity of the latest backup, so it can keep a vacant member beyond kMaxVacancyAge.
+constexpr Duration kExpectedHoldDuration = 3 * 24h;
 
 // True if every member is on a healthy disk, and the stripe has the spread that its class promises.
 bool IsIntact(const LeaderContext& context, const Stripe& stripe) {
@@ -44,9 +47,8 @@ bool ShouldHoldMembers(LeaderTerm& term, const MasterSettings& settings,
   bool may_be_in_backup = false;
   uint64_t held_bytes = term.GetParityCensus().GetTotals().held_bytes;
   for (const Stripe* stripe : stripes) {
-    // A hold lasts for up to trash.lifetime.
-    if (stripe->vacancy_unix_ms && GetVacancyAge(term.GetContext(), *stripe) >=
-                                       kMaxVacancyAge - 24h - settings.trash_lifetime) {
+    if (GetVacancyAge(term.GetContext(), *stripe) >=
+        kMaxVacancyAge - 24h - std::min(settings.trash_lifetime, kExpectedHoldDuration)) {
       return false;
     }
     // A member that leaves a later stripe may be from one that the backup contains. After a

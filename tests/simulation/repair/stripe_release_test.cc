@@ -480,6 +480,17 @@ TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossTwoReplacements) {
   for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
 }
 
+TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeWithALongTrashLifetime) {
+  options_.master.trash_lifetime = 90 * 24h;
+  StartWithEncodedFiles(16);
+  CreateBackup();
+  const Stripe stripe = *GetState().GetStripes().FindCommittedStripe(chunk_ids_[GetPath(0)]);
+  for (int index = 1; index < 9; ++index) PurgeFile(index);
+  GetWorld().RunFor(1min);
+  ASSERT_EQ(GetState().GetStripes().FindStripe(stripe.stripe_id), nullptr);
+  for (const ChunkId chunk_id : stripe.chunk_ids) EXPECT_EQ(CountFiles(chunk_id), kReplicaCount);
+}
+
 TEST_P(StripeReleaseTest, BackupKeepsItsStandardStripeAcrossAClassChangeAndAPurge) {
   if (GetParam() < kFeatureLevel5) GTEST_SKIP() << "the log holds only parity and vacant members";
   StartWithEncodedFiles(16);
