@@ -30,6 +30,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
+    "status_counts_on_a_blocked_server.py",
     "stripe_with_three_lost_members_protects_no_other.py",
     "tree_uploads_stall_another_team.py",
     "uploads_starve_repair.py",

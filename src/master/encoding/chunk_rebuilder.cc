@@ -57,6 +57,7 @@ Task<> ChunkRebuilder::RebuildContinuously() {
     absl::erase_if(attempts_, [&](const auto& entry) {
       return entry.second.next_time != kNoDeadline &&
              !outages_.GetMembers().contains(entry.first) &&
+             !term_.GetTracker().GetBlockedMembers().contains(entry.first) &&
              !term_.GetTracker().GetAbsentRetiredMembers().contains(entry.first);
     });
     std::vector<Candidate> candidates;
@@ -95,7 +96,8 @@ bool ChunkRebuilder::IsAttemptDue(ChunkId chunk_id) const {
 bool ChunkRebuilder::NeedsRebuild(const Candidate& candidate) const {
   return context_.GetChunks().FindChunk(candidate.chunk_id) != nullptr &&
          (candidate.is_urgent || !term_.GetMonitor().IsRepairHeld()) &&
-         term_.GetTracker().IsChunkAbandoned(candidate.chunk_id, candidate.is_urgent);
+         (term_.GetTracker().IsChunkAbandoned(candidate.chunk_id, candidate.is_urgent) ||
+          term_.GetTracker().IsMemberBlocked(candidate.chunk_id));
 }
 
 Task<std::vector<ChunkRebuilder::Candidate>> ChunkRebuilder::ListCandidates() {
@@ -110,7 +112,8 @@ Task<std::vector<ChunkRebuilder::Candidate>> ChunkRebuilder::ListCandidates() {
     if (++stripe_count % kStripesPerSlice == 0 && !co_await context_.EndSlice()) break;
     entry = margins.upper_bound({margin, stripe_id});
   }
-  co_await AppendRetiredCandidates(candidates);
+  co_await AppendOtherCandidates(term_.GetTracker().GetBlockedMembers(), candidates);
+  co_await AppendOtherCandidates(term_.GetTracker().GetAbsentRetiredMembers(), candidates);
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
     return std::pair(candidate.margin, candidate.chunk_id);
   });
@@ -147,16 +150,21 @@ void ChunkRebuilder::AppendCandidates(const Stripe& stripe, int margin,
   }
 }
 
-Task<> ChunkRebuilder::AppendRetiredCandidates(std::vector<Candidate>& candidates) {
+Task<> ChunkRebuilder::AppendOtherCandidates(const absl::btree_set<ChunkId>& chunk_ids,
+                                             std::vector<Candidate>& candidates) {
   const RedundancyTracker& tracker = term_.GetTracker();
-  const absl::btree_set<ChunkId>& chunk_ids = tracker.GetAbsentRetiredMembers();
   size_t chunk_count = 0;
   for (auto entry = chunk_ids.begin();
        context_.IsActive() && entry != chunk_ids.end() && candidates.size() < kMaxCandidateCount;) {
     const ChunkId chunk_id = *entry;
     if (IsAttemptDue(chunk_id) && NeedsRebuild({.chunk_id = chunk_id})) {
-      if (const int margin = tracker.ComputeRetiredMargin(chunk_id); margin >= 0)
+      if (tracker.IsMemberBlocked(chunk_id)) {
+        const bool is_urgent = tracker.FindPriority(chunk_id) == RepairPriority::kLastReplica;
+        candidates.push_back(
+            {is_urgent ? kMinSafeMargin - 1 : kMinSafeMargin, chunk_id, is_urgent});
+      } else if (const int margin = tracker.ComputeRetiredMargin(chunk_id); margin >= 0) {
         candidates.push_back({std::max<int>(margin, kMinSafeMargin), chunk_id});
+      }
     }
     if (++chunk_count % kStripesPerSlice == 0) co_await context_.EndSlice();
     entry = chunk_ids.upper_bound(chunk_id);
@@ -276,6 +284,7 @@ std::optional<RepairTask> ChunkRebuilder::PlanTask(const Candidate& candidate) c
   // Each such disk delays the task, and the copies that are tried from it hold its whole rate.
   bool includes_failing_disks = candidate.is_urgent && IsFallbackAttempt(attempt_count);
   const auto select_sources = [&](ChunkId member_id) {
+    if (member_id == chunk_id && term_.GetTracker().IsMemberBlocked(chunk_id)) return DiskList();
     return SelectSources(member_id, attempt_count, includes_failing_disks);
   };
   const auto layout = std::make_shared<proto::StripeLayout>();

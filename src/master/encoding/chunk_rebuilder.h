@@ -14,7 +14,8 @@ namespace rackfs {
 // Gives each abandoned member of a committed stripe one good replica, through a repair task that
 // decodes it; see RedundancyTracker::IsChunkAbandoned(). Ordinary repair then adds any other
 // copies. The stripes with the lowest margin go first; see StripeOutages. A member that is only in
-// retired stripes is rebuilt from those, and is never urgent.
+// retired stripes is rebuilt from those, and is never urgent. A member that cannot be copied from
+// its slow disks is decoded too.
 //
 // Thread ownership: belongs to the runtime of `term`. Lifetime: `term` must outlive it, and it must
 // outlive its call.
@@ -57,8 +58,10 @@ class ChunkRebuilder {
   // Returns a bounded number of the most urgent members, ordered by margin.
   Task<std::vector<Candidate>> ListCandidates();
   void AppendCandidates(const Stripe& stripe, int margin, std::vector<Candidate>& candidates) const;
-  // `candidates` must outlive the call.
-  Task<> AppendRetiredCandidates(std::vector<Candidate>& candidates);
+  // For the retired or blocked members, which StripeOutages does not list. The references must
+  // outlive the call.
+  Task<> AppendOtherCandidates(const absl::btree_set<ChunkId>& chunk_ids,
+                               std::vector<Candidate>& candidates);
   // These three return false if no task has started. `candidates` must outlive the call.
   Task<bool> StartTasks(std::vector<Candidate> candidates);
   // Starts those whose rates are free. If that is none, it keeps only the blocked `candidates`.

@@ -1,5 +1,6 @@
 // The rebuild of members whose disks are not dead, and the choice of its destination.
 #include "metadata/cluster/redundancy_policy.h"
+#include "simulation/harness/slow_server_faults.h"
 #include "simulation/repair/single_copy_fixture.h"
 
 namespace rackfs {
@@ -46,6 +47,30 @@ TEST_F(AbsentMemberTest, MembersOnHungDisksAreRebuiltAndTheDisksCanBeDrained) {
   ASSERT_TRUE(WaitForAllMembers());
 
   EXPECT_TRUE(WaitUntil([&] { return Drain(nodes[0]->GetName())->remaining_replicas() == 0; }));
+  ExpectContent();
+}
+
+TEST_F(AbsentMemberTest, ServerThatDropsLargePacketsIsDrainedByDecoding) {
+  StartColdCluster();
+  ServerNode& node = *ListMemberServers(1).front();
+  InjectFault(node, SlowServerFault::kDroppedLargePackets);
+  ExpectContent();
+
+  EXPECT_TRUE(WaitUntil([&] { return Drain(node.GetName())->remaining_replicas() == 0; }));
+
+  ExpectSpread();
+}
+
+TEST_F(AbsentMemberTest, LastReplicaOnAServerThatDropsLargePacketsIsDecoded) {
+  StartCluster(8);
+  ASSERT_TRUE(WaitForParity());
+  Nodes nodes = ListHolders(ListChunkIds().front());
+  InjectFault(*nodes.back(), SlowServerFault::kDroppedLargePackets);
+  nodes.pop_back();
+
+  CutPower(nodes);
+
+  EXPECT_TRUE(WaitForRepair(2));
   ExpectContent();
 }
 

@@ -7,7 +7,8 @@
 namespace rackfs {
 namespace {
 
-// The parameter is added to the seed, and its low bits select the class, the zones and the feature level.
+// The parameter is added to the seed, and its low bits select the class, the zones and the feature
+// level.
 class BackupStripeTest : public SingleCopyTest, public testing::WithParamInterface<int> {
  protected:
   static constexpr int kFileCount = 24;

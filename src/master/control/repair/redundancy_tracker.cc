@@ -250,6 +250,18 @@ uint64_t RedundancyTracker::CountPendingRetiredRebuilds() const {
       });
 }
 
+bool RedundancyTracker::IsMemberBlocked(ChunkId chunk_id) const {
+  return blocked_members_.contains(chunk_id) &&
+         context_.GetChunks().FindChunk(chunk_id) != nullptr && HasOnlySlowSources(chunk_id);
+}
+
+bool RedundancyTracker::HasOnlySlowSources(ChunkId chunk_id) const {
+  const DiskList disks = ListGoodDisks(context_, chunk_id);
+  return !disks.empty() && std::ranges::all_of(disks, [&](DiskIndex disk) {
+    return context_.GetCatalog().GetDisk(disk).is_slow;
+  });
+}
+
 bool RedundancyTracker::HasPendingWork(ChunkId chunk_id) const {
   return moves_.contains(chunk_id) || busy_chunk_ids_.contains(chunk_id);
 }
@@ -341,6 +353,7 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   lost_chunk_ids_.erase(chunk_id);
   unreferenced_lost_chunk_ids_.erase(chunk_id);
   absent_retired_members_.erase(chunk_id);
+  blocked_members_.erase(chunk_id);
   stripe_outages_.RemoveMember(chunk_id);
   if (record == nullptr || record->length == 0) {
     undecodable_chunk_ids_.erase(chunk_id);
@@ -372,6 +385,13 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
     if (!assessment.request && assessment.redundancy < Redundancy::kNoLiveRack) {
       advisor_.ReleaseDestination(chunk_id);
     }
+  }
+  // A server that drops large packets or refuses its peers counts as slow, not as silent.
+  if (assessment.request && assessment.request->priority != RepairPriority::kTrim &&
+      assessment.request->priority != RepairPriority::kRebalance &&
+      backoffs_.GetHistory(chunk_id).failure_count > 0 && HasOnlySlowSources(chunk_id) &&
+      FindDecodingStripe(context_.GetState().GetStripes(), chunk_id) != nullptr) {
+    blocked_members_.insert(chunk_id);
   }
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);
 }

@@ -92,6 +92,11 @@ class RedundancyTracker {
   // Returns the highest margin of the chunk's retired stripes, or -1 if none can decode it.
   int ComputeRetiredMargin(ChunkId chunk_id) const;
 
+  // The members of committed stripes that need a copy, which has failed from their slow disks.
+  const absl::btree_set<ChunkId>& GetBlockedMembers() const { return blocked_members_; }
+  // True if the chunk is one of them, and still has no good replica on another healthy disk.
+  bool IsMemberBlocked(ChunkId chunk_id) const;
+
   // True while changes that may queue chunks are not assessed yet.
   bool HasUrgentWork() const;
 
@@ -109,6 +114,7 @@ class RedundancyTracker {
   Redundancy RecordRedundancy(ChunkId chunk_id, const ChunkRecord& record, Redundancy redundancy);
   // Returns a lower bound of the lost chunks that no file uses and a retired stripe can rebuild.
   uint64_t CountPendingRetiredRebuilds() const;
+  bool HasOnlySlowSources(ChunkId chunk_id) const;
   bool HasPendingWork(ChunkId chunk_id) const;
   // Requires that the chunk exists.
   ChunkAssessment ComputeAssessment(ChunkId chunk_id) const;
@@ -144,6 +150,7 @@ class RedundancyTracker {
   // The lost chunks that no file uses, which count as kFull.
   absl::btree_set<ChunkId> unreferenced_lost_chunk_ids_;
   absl::btree_set<ChunkId> absent_retired_members_;
+  absl::btree_set<ChunkId> blocked_members_;
   // The absent members of which a rebuild has found a block that their stripe cannot supply.
   absl::btree_set<ChunkId> undecodable_chunk_ids_;
   // As of the latest ExamineDisk().
