@@ -11,5 +11,8 @@
 **A lead that was not reproduced.** A model that tested the change lost the last acknowledged `mkdir` in 1 of 35 recoveries from a killed leader, although a log file had its bytes. The followers can complete a commit before the leader's own write, and the first record
 of a segment counts only once the manifest names it. That survivor would thus never have stored the entry. The first version of the simulated test, which cut the power directly after the acknowledgement, failed for 2 of 20 seeds, probably for the same reason.
 
+A second reading of the code found no other cause. `recover` replays every valid record of the open segment and of the two tail copies, and keeps the whole suffix unless a chunkserver has seen a later ballot.
+A record is thus left out only if the process died between the first write to a new segment and the manifest's. The master had not counted that record as durable, so the case is that of the manual: the last leader can lack the last changes.
+
 **Tests.** `UnchosenCommitTest.RecoveryAppliesNoRefusedRequest` has its original timing again. `LeaderThatNoChunkserverHasRecordedRefusesNoRepeatedRequest` and `RecoveryKeepsAChosenSuffixAfterLaterLeaders` are new.
 The original script's mode `refused` requires a refusal while no chunkserver runs, which is the answer that the fix withholds, so it ends with an error of its harness.

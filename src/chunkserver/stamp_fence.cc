@@ -1,5 +1,6 @@
 #include "chunkserver/stamp_fence.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include <spdlog/spdlog.h>
@@ -9,6 +10,9 @@
 namespace rackfs {
 namespace {
 
+// Keeps a FenceState within one sector.
+constexpr int kMaxStoredProposerCount = 128;
+
 auto GetBallot(const proto::LeaderStamp& stamp) {
   return std::tuple(stamp.ballot_round(), stamp.ballot_boot_id());
 }
@@ -17,6 +21,27 @@ auto GetLeaderKey(const proto::FenceState& state) {
   return std::tuple(state.has_highest_stamp(), state.highest_stamp().epoch(),
                     state.is_rollback_detected(), GetBallot(state.highest_stamp()),
                     state.is_stamp_lost());
+}
+
+// Extends the proposers of `stamp` backwards with those of `previous`, unless there is a gap.
+void PrependProposers(const proto::LeaderStamp& previous, proto::LeaderStamp& stamp) {
+  auto& indexes = *stamp.mutable_proposer_first_log_indexes();
+  auto& boot_ids = *stamp.mutable_proposer_boot_ids();
+  const auto& previous_indexes = previous.proposer_first_log_indexes();
+  if (indexes.empty() || indexes[0] > previous.first_log_index() ||
+      stamp.epoch() != previous.epoch() ||
+      previous_indexes.size() != previous.proposer_boot_ids_size()) {
+    return;
+  }
+  const auto end =
+      std::ranges::lower_bound(previous_indexes, indexes[0]) - previous_indexes.begin();
+  const auto count = std::clamp<ptrdiff_t>(kMaxStoredProposerCount - indexes.size(), 0, end);
+  const auto prepend = [&](const auto& source, auto& destination) {
+    destination.Add(source.begin() + end - count, source.begin() + end);
+    std::ranges::rotate(destination, destination.end() - count);
+  };
+  prepend(previous_indexes, indexes);
+  prepend(previous.proposer_boot_ids(), boot_ids);
 }
 
 absl::Status MakeRefusal(std::string_view cause, const proto::LeaderStamp& stamp,
@@ -59,7 +84,9 @@ absl::Status StampFence::AcceptStamp(const proto::LeaderStamp& stamp) {
   }
   proto::FenceState state;
   *state.mutable_highest_stamp() = stamp;
-  if (IsOlderState(state_, state)) state_ = std::move(state);
+  if (!IsOlderState(state_, state)) return absl::OkStatus();
+  PrependProposers(state_.highest_stamp(), *state.mutable_highest_stamp());
+  state_ = std::move(state);
   return absl::OkStatus();
 }
 

@@ -48,6 +48,12 @@ LogIndex FindLastChosenIndex(const MasterDirectoryInfo& info, const proto::Leade
   return index;
 }
 
+// True if so many leaders have followed the survivor that `stamp` no longer names the first.
+bool LacksFirstProposer(const MasterDirectoryInfo& info, const proto::LeaderStamp& stamp) {
+  return stamp.proposer_first_log_indexes_size() >= ProposerHistory::kMaxStampProposerCount &&
+         stamp.proposer_first_log_indexes(0) > info.commit_log_index + 1;
+}
+
 // Leaves `stamp` empty unless `server` answers. Reference parameters must outlive the call.
 Task<> FetchStamp(Runtime& runtime, RpcClient& rpc_client, const ServerRecord& server,
                   proto::LeaderStamp& stamp) {
@@ -84,8 +90,11 @@ Task<absl::StatusOr<LogIndex>> FindLastKeptIndex(Runtime& runtime, RpcClient& rp
     return ClassifyStamp(stamp, cluster.GetHistoryId(), info.last_ballot);
   };
   std::optional<LogIndex> chosen_index;
+  bool has_later_ballot = false;
   for (const proto::LeaderStamp& stamp : stamps) {
     if (get_evidence(stamp) != StampEvidence::kLaterBallot) continue;
+    has_later_ballot = true;
+    if (LacksFirstProposer(info, stamp)) continue;
     chosen_index = std::max(chosen_index.value_or(0), FindLastChosenIndex(info, stamp));
   }
   if (chosen_index) {
@@ -94,6 +103,13 @@ Task<absl::StatusOr<LogIndex>> FindLastKeptIndex(Runtime& runtime, RpcClient& rp
         "successors had are kept: entry_count={} discarded_count={}",
         entry_count, info.last_log_index - *chosen_index);
     co_return *chosen_index;
+  }
+  if (has_later_ballot) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "the log ends with uncommitted entries, and so many leaders have followed that no "
+        "chunkserver shows whether they were replaced: entry_count=%d; use a later survivor or "
+        "backup, or pass --uncommitted=discard",
+        entry_count));
   }
   if (IsServerQuorum(cluster.GetServers(), cluster.GetChunks(), [&](ServerIndex index) {
         return get_evidence(stamps[index]) == StampEvidence::kNoLaterBallot;

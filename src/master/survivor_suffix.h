@@ -8,7 +8,8 @@ namespace rackfs {
 // with the entries after its commit index. They may be acknowledged, or a later leader may have
 // replaced them and deleted their bytes, so this reads the stamps of the listed chunkservers:
 //
-// - if one has a later ballot of the survivor's group, the entries in that leader's log are kept;
+// - if one has a later ballot of the survivor's group, the entries in that leader's log are kept,
+//   unless its stamp does not reach back to them;
 // - if a server quorum has no later ballot, all are kept;
 // - otherwise FailedPrecondition.
 //

@@ -1,4 +1,6 @@
 // A recovery discards the survivor's uncommitted entries if the cluster continued without it.
+#include <gmock/gmock.h>
+
 #include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
@@ -127,6 +129,53 @@ TEST_F(UnchosenCommitTest, RecoveryKeepsAChosenSuffixAfterLaterLeaders) {
   RecoverFrom(*survivor_);
 
   EXPECT_OK(client_.RunTask(client_.core->GetFileInfo("/acknowledged")));
+}
+
+class ManyLeadersTest : public UnchosenCommitTest {
+ protected:
+  // The survivor has "/acknowledged" on its disk, but not its commit index.
+  void StopSurvivorAfterAcknowledgement() {
+    StartCluster(1);
+    GetWorld().RunFor(1s);
+    for (const char* path : {"/first", "/acknowledged"}) {
+      ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
+    }
+    GetWorld().RunFor(50ms);
+    survivor_ = cluster_->FindLeader();
+    CutPower(SelectNodes("master"));
+    client_ = cluster_->StartClient("other-client");
+  }
+
+  void RunLeaders(int leader_count) {
+    for (int count = 0; count < leader_count; ++count) {
+      StartNodes(SelectOtherMasters());
+      GetWorld().RunFor(5s);
+      CutPower(SelectOtherMasters());
+    }
+  }
+};
+
+TEST_F(ManyLeadersTest, RecoveryKeepsItsSuffixAfter20LaterLeaders) {
+  StopSurvivorAfterAcknowledgement();
+  RunLeaders(20);
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(1s);
+
+  RecoverFrom(*survivor_);
+
+  EXPECT_OK(client_.RunTask(client_.core->GetFileInfo("/acknowledged")));
+}
+
+TEST_F(ManyLeadersTest, RecoveryRefusesIfNoChunkserverRemembersTheSuffix) {
+  StopSurvivorAfterAcknowledgement();
+  CutPower(SelectNodes());
+  RunLeaders(20);
+  StartNodes(SelectNodes());
+  RunLeaders(1);
+
+  EXPECT_THAT(RecoverMasters(*cluster_, *survivor_).message(),
+              testing::HasSubstr("--uncommitted=discard"));
 }
 
 TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAnAppend) {
