@@ -100,6 +100,12 @@ struct Master::Components {
                  },
              .request_restart = options.request_restart,
              .get_superseding_epoch = [this] { return log.GetRestoreEvidence().superseding_epoch; },
+             .get_accepted_epoch = [this] { return log.GetRestoreEvidence().accepted_epoch; },
+             // Below feature level 4, only the log can show that a stamp is from a lost leader.
+             .must_keep_log =
+                 [this] {
+                   return log.NeedsMigration() && IsAwaitingServerQuorum(log.GetRestoreState());
+                 },
              .recovered_state = options.recovered_state,
              .may_lack_members = options.may_lack_members}),
         log(runtime, paxos, state, liveness, settings.GetSettings().trash_lifetime),

@@ -38,7 +38,8 @@ CoreDriver::CoreDriver(Runtime& runtime, RpcClient& rpc_client, LogStore& store,
 Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::ConsensusRequest request,
                                                                      TimePoint deadline) {
   NotifyChange();
-  RestartIfSuperseded(GetRestoreEpoch(Decode(request.ballot())));
+  RestartIfSuperseded(GetRestoreEpoch(Decode(request.ballot())),
+                      request.envelope().accepted_epoch());
   CO_ASSIGN_OR_RETURN(wire::ConsensusReply reply, core_.HandleRequest(request));
   while (!core_.IsReplyReady(request, reply)) {
     if (core_.IsDiskFailing() || !co_await WaitForChange(deadline)) {
@@ -51,11 +52,13 @@ Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::Conse
 }
 
 // This master had an empty disk when it became a member of the sender's group, so a lower epoch
-// shows an old disk. The sender's state cannot show that its acceptance has succeeded.
-void CoreDriver::RestartIfSuperseded(uint64_t sender_epoch) {
+// shows an old disk. Only a server quorum shows that the acceptance has succeeded. The sender can
+// find one after the servers that this disk knows have been replaced.
+void CoreDriver::RestartIfSuperseded(uint64_t sender_epoch, uint64_t accepted_epoch) {
   const Ballot ballot = core_.GetAcceptor().GetPromisedBallot();
   if (sender_epoch <= GetRestoreEpoch(ballot) || core_.GetAcceptor().GetLog().GetLastIndex() == 0 ||
-      !options_.request_restart || sender_epoch != options_.get_superseding_epoch() ||
+      !options_.request_restart ||
+      (sender_epoch != accepted_epoch && sender_epoch != options_.get_superseding_epoch()) ||
       std::exchange(is_superseded_, true)) {
     return;
   }
@@ -76,6 +79,7 @@ wire::Envelope CoreDriver::MakeEnvelopeFor(const Member& recipient) const {
   wire::Envelope envelope = MakeEnvelope(options_.cluster_id);
   envelope.set_recipient_name(recipient.name);
   envelope.set_restore_epoch(GetRestoreEpoch(core_.GetAcceptor().GetPromisedBallot()));
+  envelope.set_accepted_epoch(options_.get_accepted_epoch());
   return envelope;
 }
 

@@ -43,7 +43,7 @@ class CoreDriver {
   absl::Status MakeNotLeaderError() const;
 
  private:
-  void RestartIfSuperseded(uint64_t sender_epoch);
+  void RestartIfSuperseded(uint64_t sender_epoch, uint64_t accepted_epoch);
 
   Task<> RunTickLoop();
   Task<> RunSendLoop();

@@ -40,6 +40,11 @@ struct PaxosOptions {
   // The epoch of a later restore whose acceptance is proved, or zero. A master that such a group
   // addresses as its member calls `request_restart` to join it.
   std::function<uint64_t()> get_superseding_epoch = [] { return 0; };
+  // The epoch of this master's own restore once a server quorum has proved its acceptance, or zero.
+  // It has the same effect on the members that this master addresses.
+  std::function<uint64_t()> get_accepted_epoch = [] { return 0; };
+  // While this returns true, neither the size of the log nor time causes a snapshot.
+  std::function<bool()> must_keep_log = [] { return false; };
   // The argument of the `request_restart` call that has caused this start.
   std::optional<paxos::RecoveredState> recovered_state;
   // `initial_members` come from a file, which can be from before a growth of the group. An empty

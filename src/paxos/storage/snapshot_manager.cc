@@ -138,11 +138,12 @@ void SnapshotManager::StartDueOperation() {
   const LogSize appended_size = store_.TakeAppendedSize();
   log_size_.stored_bytes += appended_size.stored_bytes;
   log_size_.payload_bytes += appended_size.payload_bytes;
+  const bool may_compact = !driver_.GetOptions().must_keep_log();
   const bool is_log_too_long =
-      IsLogAboveThreshold(2) && applier_.GetAppliedIndex() > snapshot_.last.index;
+      may_compact && IsLogAboveThreshold(2) && applier_.GetAppliedIndex() > snapshot_.last.index;
   if (is_file_damaged_ || snapshot_.last.index < requested_index_ || is_log_too_long) {
     if (CanWrite()) StartWrite();
-  } else if (core_.GetLeader() != nullptr &&
+  } else if (may_compact && core_.GetLeader() != nullptr &&
              (IsLogAboveThreshold(1) ||
               runtime_.GetTime() - checkpoint_time_ > kMaxCheckpointInterval)) {
     wire::ControlEntry control;

@@ -39,6 +39,39 @@ def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(c
     assert (Path(faulty.data_directory) / "superseded-0/paxos/manifest").exists()
 
 
+@pytest.mark.parametrize("has_power_cut", [False, True])
+def test_old_master_disk_joins_after_servers_were_replaced(cluster, has_power_cut):
+    """The old disk knows four chunkservers, of which two are no quorum."""
+    cluster.start_nodes("--racks=4", "--chunkservers-per-rack=1",
+                        settings={"liveness.dead_timeout": "4s"})
+    survivor, faulty, absent, other = cluster.get_nodes(role="master")
+    cluster.stop_nodes()
+    save_disks([faulty])
+    empty_data_directories([faulty, absent, other])
+    cluster.run_command("master-state", "recover", "--uncommitted=keep",
+                        "--config", survivor.config_file)
+    start_nodes_except(cluster)
+    cluster.run_command("accept-restore")
+    lost_nodes = cluster.get_nodes(role="chunkserver")[:2]
+    for node in lost_nodes:
+        kill_nodes(cluster, name=node.name)
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["dead"] == 2)
+    cluster.run_command("mkdir", "/before")
+    # Exceeds the delay with which an idle master stores its commit index.
+    time.sleep(2)
+    if has_power_cut:
+        kill_nodes(cluster)
+    else:
+        for node in faulty, absent:
+            kill_nodes(cluster, name=node.name)
+    roll_back_disks([faulty])
+
+    start_nodes_except(cluster, [absent, *lost_nodes])
+
+    cluster.run_command("mkdir", "/after")
+    assert cluster.list_names("/") == ["after", "before"]
+
+
 def test_disk_of_a_failed_acceptance_does_not_replace_the_state_of_the_group(cluster):
     cluster.start_nodes(*TOPOLOGY)
     masters = cluster.get_nodes(role="master")

@@ -100,6 +100,30 @@ TEST_F(HistoryConfirmationTest, AnyOneRackRevealsTheRollbackOfARename) {
   }
 }
 
+TEST_F(HistoryConfirmationTest, RollbackToLevel3IsDetectedAfterTheTimeOfACheckpoint) {
+  options_.master.paxos.snapshot_log_bytes = 4 * kKiB;
+  options_.master.control.initial_feature_level = kFeatureLevel3;
+  StartCluster(1);
+  SaveMasterDisks();
+  ASSERT_OK(CreateDirectory("/acknowledged"));
+  GetWorld().RunFor(2s);
+  const Nodes masters = SelectNodes("master");
+  options_.master.control.initial_feature_level = kMaxFeatureLevel;
+  cluster_->SetMasterSettings(options_.master);
+
+  RollBackMasters({});
+  // Each term adds an entry, so the log grows beyond the index of the stamps.
+  for (int count = 0; count < 40; ++count) {
+    CutPower(masters);
+    StartNodes(masters);
+    GetWorld().RunFor(5s);
+  }
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(5s);
+
+  EXPECT_NE(FetchStatus().freeze_reason(), "");
+}
+
 TEST_F(HistoryConfirmationTest, ServerThatMissedItsRemovalConfirmsNothingAfterTheDeadTimeout) {
   StartCluster(1);
   ServerNode* server = SelectNodes().back();

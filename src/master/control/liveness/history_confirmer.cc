@@ -53,6 +53,7 @@ absl::Status MakeQuorumError(const std::string& message) {
 void HistoryConfirmer::UpdateEvidence(LeaderTerm* term) {
   // A confirmed leader that hears a conflicting stamp freezes the cluster.
   if (!AllowsChanges(master_.GetRestoreState())) UpdateConfirmation(term);
+  UpdateAcceptedEpoch();
   if (term == nullptr) return;
   const RestoreState state = master_.GetRestoreState();
   // An earlier stamp would make a formatted server a witness of a state that may be rolled back.
@@ -97,13 +98,7 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
   evidence.superseding_epoch = 0;
   if (newer_server != nullptr) {
     const uint64_t epoch = GetStampRestoreEpoch(*newer_server);
-    // An acceptance stays one, however long ago it was reported.
-    Reports all_reports = reports;
-    for (Report& report : all_reports) report.is_current = true;
-    const auto has_epoch = [&](const proto::Heartbeat& heartbeat) {
-      return GetStampRestoreEpoch(heartbeat) == epoch;
-    };
-    if (IsQuorum(all_reports, has_epoch)) evidence.superseding_epoch = epoch;
+    if (HasQuorumOfRestore(reports, epoch)) evidence.superseding_epoch = epoch;
   }
 
   // A confirmed peer has neither restarted nor been isolated since its quorum, which keeps the
@@ -128,6 +123,24 @@ void HistoryConfirmer::UpdateConfirmation(LeaderTerm* term) {
   if (has_confirmed_peer || (term != nullptr && IsQuorum(reports, has_stored_epoch))) {
     evidence.confirmed_history_version = master_.GetHistoryVersion();
   }
+}
+
+void HistoryConfirmer::UpdateAcceptedEpoch() {
+  RestoreEvidence& evidence = master_.GetRestoreEvidence();
+  const uint64_t epoch = master_.GetLog().GetRestoreEpoch();
+  // Another restore, which chunkservers obey, can have the epoch of a pending one.
+  if (evidence.is_superseded || master_.GetClusterState().GetRestoreEpoch() != epoch) {
+    evidence.accepted_epoch = 0;
+  } else if (evidence.accepted_epoch != epoch && HasQuorumOfRestore(ListReports(), epoch)) {
+    evidence.accepted_epoch = epoch;
+  }
+}
+
+bool HistoryConfirmer::HasQuorumOfRestore(Reports reports, uint64_t restore_epoch) const {
+  for (Report& report : reports) report.is_current = true;
+  return IsQuorum(reports, [&](const proto::Heartbeat& heartbeat) {
+    return GetStampRestoreEpoch(heartbeat) == restore_epoch;
+  });
 }
 
 HistoryConfirmer::Reports HistoryConfirmer::ListReports() const {

@@ -71,6 +71,9 @@ class HistoryConfirmer {
   // True if the stamp of one of `reports` could have revealed a rollback.
   bool HasWitness(const Reports& reports) const;
   void UpdateConfirmation(LeaderTerm* term);
+  void UpdateAcceptedEpoch();
+  // Unlike IsQuorum(), counts reports of any age, because an acceptance stays one.
+  bool HasQuorumOfRestore(Reports reports, uint64_t restore_epoch) const;
   // True if every member or a server quorum has stored the ballot of `term`.
   bool IsLeaderRecorded(LeaderTerm& term) const;
 
