@@ -1,7 +1,9 @@
-# A disk that returns `EIO` outlasts a short dead timeout (open)
+# A disk that returned `EIO` outlasted a short dead timeout
 
 **Found by** a run of a further workload with a short `liveness.dead_timeout`.
 
-**Cause.** The chunkserver declares a disk failed after twelve of its stall timeouts, and does not know the dead timeout. With the defaults, that is 60 s against five minutes.
+**Cause.** The chunkserver declared a disk failed after twelve of its stall timeouts, and did not know the dead timeout. With the defaults, that is 60 s against five minutes.
 
-**Remains.** The heartbeat's reply would have to carry the dead timeout. In simulation, the repair ends after six dead timeouts of 10 s (`disk_with_errors_is_replaced_after_a_short_dead_timeout`).
+**Fix.** The reply to a heartbeat carries the dead timeout, and the shorter time applies. Nothing changes with the defaults.
+
+**Test.** `DiskHealthTest.DiskWithErrorsIsReplacedAfterAShortDeadTimeout`. Before the fix, the simulated repair ended after six dead timeouts of 10 s.

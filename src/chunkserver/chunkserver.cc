@@ -45,10 +45,11 @@ uint64_t GetTrafficBytes(const ServerContext& server) {
 void PublishStatus(ServerContext& server) {
   proto::Heartbeat heartbeat;
   heartbeat.set_boot_id(server.boot_id);
-  const Duration max_failing_balance = server.exchange.GetMasterView().max_failing_balance;
+  const MasterView master_view = server.exchange.GetMasterView();
   std::set<std::string_view> failed_paths(server.options.disk_directories.begin(),
                                           server.options.disk_directories.end());
   for (const std::unique_ptr<ServedDisk>& disk : server.disks) {
+    disk->monitor.SetDeadTimeout(master_view.dead_timeout);
     disk->monitor.ExportMetrics();
     if (disk->monitor.HasFailed()) {
       if (disk->monitor.CheckResponsive().ok()) heartbeat.add_source_only_disk_ids(disk->id);
@@ -56,7 +57,7 @@ void PublishStatus(ServerContext& server) {
     }
     failed_paths.erase(disk->path);
     proto::DiskHealth& health = *heartbeat.add_disks();
-    health = disk->monitor.GetHealth(max_failing_balance);
+    health = disk->monitor.GetHealth(master_view.max_failing_balance);
     health.set_disk_id(disk->id);
     health.set_bandwidth(disk->bandwidth);
     health.set_transfer_bandwidth(ComputeTransferBandwidth(disk->device));

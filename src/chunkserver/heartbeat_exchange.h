@@ -24,6 +24,8 @@ struct MasterView {
   std::optional<uint64_t> rack_traffic_rate;
   bool is_repair_active = false;
   Duration max_failing_balance{};
+  // Zero if no master has stated it.
+  Duration dead_timeout{};
 };
 
 struct PublishedStatus {

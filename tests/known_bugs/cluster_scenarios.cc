@@ -10,7 +10,6 @@
 #include "simulation/harness/simulated_transfer.h"
 #include "simulation/harness/slow_server_faults.h"
 #include "simulation/repair/last_replica_fixture.h"
-#include "simulation/restore/unchosen_commit_fixture.h"
 
 namespace rackfs {
 namespace {
@@ -42,44 +41,6 @@ class ClusterScenario : public ControlTest {
     return delegation;
   }
 };
-
-TEST_F(UnchosenCommitTest, RecoveryAfterManyLaterLeaders) {
-  StartCluster(1);
-  GetWorld().RunFor(1s);
-  for (const char* path : {"/first", "/acknowledged"}) {
-    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory(path)));
-  }
-  // The leader then has the entries on its own disk too, but not their commit index.
-  GetWorld().RunFor(50ms);
-  survivor_ = cluster_->FindLeader();
-  CutPower(SelectNodes("master"));
-  for (int count = 0; count < 20; ++count) {
-    StartNodes(SelectOtherMasters());
-    GetWorld().RunFor(5s);
-    CutPower(SelectOtherMasters());
-  }
-  RecoverFrom(*survivor_);
-  client_ = cluster_->StartClient("other-client");
-  RecordProperty("kept_count", client_.RunTask(client_.core->GetFileInfo("/acknowledged")).ok());
-}
-
-// RepeatedFaultTest.ServersInACrashLoopAreDrained passes with half of these crashes.
-TEST_F(ControlTest, CrashLoopBesideRestartsOfMasters) {
-  StartCluster(8);
-  const Nodes servers = SelectNodes("chunkserver0-");
-  const Nodes masters = SelectNodes("master");
-  ASSERT_FALSE(ListReplicas(servers).empty());
-  for (size_t index = 0; index < 60; ++index) {
-    CutPower(servers);
-    CutPower({masters[index % masters.size()]});
-    StartNodes({masters[index % masters.size()]});
-    GetWorld().RunFor(2s);
-    StartNodes(servers);
-    GetWorld().RunFor(500ms);
-  }
-  CutPower(servers);
-  RecordProperty("is_repaired", InvariantChecker(*cluster_, faults_).CheckFullRedundancy().ok());
-}
 
 TEST_F(ClusterScenario, ShortRepairBesideReadersOfOneFile) {
   options_.chunkservers_per_rack = 3;
@@ -175,22 +136,6 @@ TEST_F(FaultyServerScenario, WritesBesideADiskAtAThirtiethOfItsRate) {
     fault_count += FetchStatus().faults_size();
   }
   RecordProperty("fault_count", fault_count);
-}
-
-TEST_F(FaultyServerScenario, DiskReturnsErrors) {
-  StartCluster(8);
-  ServerNode& node = cluster_->GetNode(client_.RunTask(client_.core->LocateFile("/data/file"))
-                                           .value()
-                                           .extents[0]
-                                           .replicas[0]
-                                           .server_name);
-  node.disks.front()->GetConditions().error_probability = 1;
-  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.faulty_disks() == 1; }));
-  const TimePoint start_time = GetWorld().GetTime();
-  ASSERT_TRUE(WaitForRepair(/*dead_count=*/0));
-  RecordProperty("dead_timeout_count",
-                 absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time) /
-                              ToSeconds(options_.master.control.dead_timeout)));
 }
 
 class RefusedPublicationScenario : public ClusterScenario {

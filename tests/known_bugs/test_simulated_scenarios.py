@@ -115,13 +115,6 @@ def test_full_cluster_replaces_a_sparse_cold_stripe(measure_scenario):
     check_promise(freed_count == 6, f"the purge of 6 members freed {freed_count}")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_recovery_keeps_its_suffix_after_20_later_leaders(measure_scenario):
-    """Not strict, because the survivor may have stored its commit index in another schedule."""
-    kept_count = measure_scenario("RecoveryAfterManyLaterLeaders", "kept_count")
-    check_promise(kept_count == 1, "the acknowledged directory is lost")
-
-
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_long_job_keeps_its_work_beside_a_slow_server(measure_scenario):
     baseline_seconds = measure_scenario("LongCompactionWithoutAFault", "seconds")
@@ -133,17 +126,3 @@ def test_long_job_keeps_its_work_beside_a_slow_server(measure_scenario):
 def test_status_names_a_moderately_slow_disk(measure_scenario):
     fault_count = measure_scenario("WritesBesideADiskAtAThirtiethOfItsRate", "fault_count")
     check_promise(fault_count > 0, "the status named no fault")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-def test_disk_with_errors_is_replaced_after_a_short_dead_timeout(measure_scenario):
-    """The copies take a fraction of the dead timeout."""
-    count = measure_scenario("DiskReturnsErrors", "dead_timeout_count")
-    check_promise(count <= 2, f"the repair ended after {count} dead timeouts")
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-def test_crash_loop_is_repaired_beside_restarts_of_masters(measure_scenario):
-    """Not strict, because the schedule decides which outages a master counts."""
-    is_repaired = measure_scenario("CrashLoopBesideRestartsOfMasters", "is_repaired")
-    check_promise(is_repaired == 1, "chunks still depend on the servers that keep crashing")

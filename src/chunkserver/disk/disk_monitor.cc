@@ -160,8 +160,8 @@ absl::Status DiskMonitor::ReserveSpace(uint64_t bytes, SpaceUse use) {
 }
 
 bool DiskMonitor::HasFailed() const {
-  return first_probe_failure_time_ && runtime_.GetTime() - *first_probe_failure_time_ >
-                                          kFailureTimeoutFactor * settings_.stall_timeout;
+  const Duration timeout = std::min(kFailureTimeoutFactor * settings_.stall_timeout, dead_timeout_);
+  return first_probe_failure_time_ && runtime_.GetTime() - *first_probe_failure_time_ > timeout;
 }
 
 proto::DiskHealth DiskMonitor::GetHealth(Duration max_failing_balance) {

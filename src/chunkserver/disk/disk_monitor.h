@@ -76,8 +76,12 @@ class DiskMonitor {
   // Makes the disk unhealthy until a probe succeeds.
   void RecordProbeFailure();
 
-  // True once probes have failed for a long time, until one succeeds.
+  // True once probes have failed for a long time or for the dead timeout, until one succeeds.
   bool HasFailed() const;
+  // Ignores zero, which means that the masters have not stated `dead_timeout`.
+  void SetDeadTimeout(Duration dead_timeout) {
+    if (dead_timeout > Duration()) dead_timeout_ = dead_timeout;
+  }
 
   // Sets all fields but the disk id.
   // Call once for each heartbeat: it adds a sample to the mean wait and to the failing balance.
@@ -108,6 +112,7 @@ class DiskMonitor {
   uint64_t finished_write_bytes_ = 0;
   // The bytes of the writes that were pending while `space_` was sampled.
   uint64_t unsampled_write_bytes_ = 0;
+  Duration dead_timeout_ = Duration::max();
   Duration mean_wait_{};
   // See DiskHealth.failing_balance_seconds.
   Duration failing_balance_{};

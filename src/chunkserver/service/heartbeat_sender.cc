@@ -87,7 +87,8 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
            .host_server_count = reply.host_server_count(),
            .rack_server_count = reply.rack_server_count(),
            .is_repair_active = reply.is_repair_active(),
-           .max_failing_balance = reply.max_failing_balance_seconds() * 1s};
+           .max_failing_balance = reply.max_failing_balance_seconds() * 1s,
+           .dead_timeout = reply.dead_timeout_ms() * 1ms};
   if (reply.has_rack_traffic_rate()) entry.rack_traffic_rate = reply.rack_traffic_rate();
   master_addresses_.insert(reply.master_addresses().begin(), reply.master_addresses().end());
   if (reply.has_stamp()) exchange_.PublishStamp(reply.stamp());
@@ -110,6 +111,7 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
     view.host_server_count = std::max(view.host_server_count, master.host_server_count);
     view.rack_server_count = std::max(view.rack_server_count, master.rack_server_count);
     view.max_failing_balance = std::max(view.max_failing_balance, master.max_failing_balance);
+    view.dead_timeout = std::max(view.dead_timeout, master.dead_timeout);
     // Of the latest sums, the highest is that of the master that has missed the fewest heartbeats.
     if (master.rack_traffic_rate && std::tie(master.sequence, master.rack_traffic_rate) >
                                         std::tie(traffic_sequence, view.rack_traffic_rate)) {

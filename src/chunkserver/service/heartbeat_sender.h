@@ -36,6 +36,7 @@ class HeartbeatSender {
     std::optional<uint64_t> rack_traffic_rate;
     bool is_repair_active = false;
     Duration max_failing_balance{};
+    Duration dead_timeout{};
   };
 
   Task<std::unique_ptr<DatagramSocket>> OpenSocket();

@@ -35,6 +35,17 @@ TEST_F(DiskHealthTest, ScrubRepairsUnreadableReplicasAndContinuesAfterThem) {
   EXPECT_EQ(FetchStatus().scrub().damaged_replicas_found(), 3);
 }
 
+TEST_F(DiskHealthTest, DiskWithErrorsIsReplacedAfterAShortDeadTimeout) {
+  StartCluster(8);
+  FindReplicaFiles(0).front().first->GetConditions().error_probability = 1;
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.faulty_disks() == 1; }));
+  const TimePoint start_time = GetWorld().GetTime();
+
+  ASSERT_TRUE(WaitForRepair(/*dead_count=*/0));
+
+  EXPECT_LE(GetWorld().GetTime() - start_time, 2 * options_.master.control.dead_timeout);
+}
+
 TEST_F(DiskHealthTest, ScrubFindsDamageInAChunkThatAppendsKeepOpen) {
   options_.master.control.scrub_period = 10s;
   StartCluster(0);

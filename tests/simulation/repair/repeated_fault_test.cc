@@ -29,6 +29,22 @@ TEST_F(RepeatedFaultTest, ServersInACrashLoopAreDrained) {
   ExpectFullRedundancyWithout(nodes);
 }
 
+TEST_F(RepeatedFaultTest, CrashLoopIsRepairedBesideRestartsOfMasters) {
+  StartCluster(8);
+  const Nodes servers = SelectNodes("chunkserver0-");
+  const Nodes masters = SelectNodes("master");
+  ASSERT_FALSE(ListReplicas(servers).empty());
+  for (size_t index = 0; index < 60; ++index) {
+    CutPower(servers);
+    CutPower({masters[index % masters.size()]});
+    StartNodes({masters[index % masters.size()]});
+    GetWorld().RunFor(2s);
+    StartNodes(servers);
+    GetWorld().RunFor(500ms);
+  }
+  ExpectFullRedundancyWithout(servers);
+}
+
 TEST_F(RepeatedFaultTest, ServerThatIsDrainedAsUnreliableIsAFault) {
   StartCluster(8);
   RunOutages(SelectNodes("chunkserver0-0"), 8, 8s, 10s);

@@ -243,6 +243,7 @@ void HeartbeatReceiver::SendReply(const Address& destination, const proto::Heart
       *reply.mutable_stamp() = *stamp_;
     }
     reply.set_max_failing_balance_seconds(reply_content_.max_failing_balance / 1s);
+    reply.set_dead_timeout_ms(ToMilliseconds(reply_content_.dead_timeout));
     reply.set_is_repair_active(arrivals_.listening_time < repair_announcement_end_);
   }
   socket_->Send(destination,

@@ -51,6 +51,7 @@ class HeartbeatReceiver {
     int64_t time_uncertainty_ms = 0;
     std::vector<Address> master_addresses;
     Duration max_failing_balance{};
+    Duration dead_timeout{};
   };
 
   // The chunkservers on the host and in the rack of one chunkserver, including itself.

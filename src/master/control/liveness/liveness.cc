@@ -24,6 +24,8 @@ constexpr Duration kMaxViewAge = 1s;
 constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kMaxUnregisteredAge = 5s;
 constexpr size_t kArrivalsPerSlice = 256;
+// Several seconds, which cover the end of an outage that was in progress at the start.
+constexpr size_t kViewsWithMissedTimesPerPeer = 25;
 
 Duration GetSilence(const std::vector<Duration>& silences, ServerIndex server_index) {
   return server_index < silences.size() ? silences[server_index] : Duration();
@@ -47,11 +49,15 @@ LivenessMonitor::LivenessMonitor(Runtime& runtime, Runtime& heartbeat_runtime,
       clock_(runtime.GetUnixTimeMs() - GetMonotonicMs(), kMaxViewAge) {
   rpc_server.RegisterHandler(
       kGetLivenessViewMethod,
-      [this](auto /*context*/,
-             auto /*request*/) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
+      [this](auto /*context*/, auto request) -> Task<absl::StatusOr<Message<proto::LivenessView>>> {
         one_way_refresh_count_ = 0;
         co_await CollectArrivals();
-        co_return Message<proto::LivenessView>{BuildLocalView()};
+        proto::LivenessView view = BuildLocalView();
+        if (request.header.includes_missed_times()) {
+          for (const Duration balance : reliability_.GetBalances())
+            view.add_missed_times_ms(ToMilliseconds(balance));
+        }
+        co_return Message<proto::LivenessView>{std::move(view)};
       });
 }
 
@@ -315,17 +321,21 @@ std::string LivenessMonitor::GetMasterVersion(const std::string& name) const {
   return view == peer_views_.end() ? "" : view->second.release_version;
 }
 
-Task<absl::StatusOr<proto::LivenessView>> LivenessMonitor::FetchView(Member member) const {
-  CO_ASSIGN_OR_RETURN(auto reply,
-                      co_await rpc_client_.Call(kGetLivenessViewMethod, member.address, {},
-                                                {.deadline = runtime_.GetTime() + kMaxViewAge}));
+Task<absl::StatusOr<proto::LivenessView>> LivenessMonitor::FetchView(
+    Member member, proto::GetLivenessViewRequest request) const {
+  CO_ASSIGN_OR_RETURN(auto reply, co_await rpc_client_.Call(
+                                      kGetLivenessViewMethod, member.address, std::move(request),
+                                      {.deadline = runtime_.GetTime() + kMaxViewAge}));
   co_return std::move(reply.header);
 }
 
 Task<> LivenessMonitor::FetchPeerView(Member member) {
   // Dating the view by its request keeps a reply that was delayed from appearing fresh.
   const TimePoint request_time = runtime_.GetTime();
-  const auto reply = co_await FetchView(member);
+  proto::GetLivenessViewRequest request;
+  request.set_includes_missed_times(fetched_view_count_ <
+                                    kViewsWithMissedTimesPerPeer * peer_views_.size());
+  const auto reply = co_await FetchView(member, request);
   PeerView& view = peer_views_[member.name];
   view.is_request_pending = false;
   if (!reply.ok() || reply->server_indexes_size() != reply->silences_ms_size()) {
@@ -348,6 +358,10 @@ Task<> LivenessMonitor::FetchPeerView(Member member) {
   for (const proto::ZoneOutage& outage : reply->zone_outages()) {
     RecordZoneOutage(outage.zone(), request_time - std::chrono::milliseconds(outage.age_ms()));
   }
+  fetched_view_count_ += arrivals_.empty() ? 0 : 1;
+  view.missed_times.clear();
+  for (const uint64_t time_ms : reply->missed_times_ms())
+    view.missed_times.emplace_back(std::chrono::milliseconds(time_ms));
   view.silences.assign(arrivals_.size(), Duration());
   for (int index = 0; index < reply->server_indexes_size(); ++index) {
     if (reply->server_indexes(index) >= view.silences.size()) continue;
@@ -377,6 +391,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     majority_contact_time_ = runtime_.GetTime();
   }
   AdoptPeerSilences(fresh_views, majority);
+  AdoptPeerMissedTimes(fresh_views, majority);
   UpdateMajoritySilences(fresh_views, majority);
   UpdateUnreliableServers(fresh_views, majority);
   if (!context_.GetLog().GetLeadership()) {
@@ -394,6 +409,7 @@ void LivenessMonitor::CombineViews(const std::vector<MemberStatus>& members) {
     reply_content.time_uncertainty_ms = offsets.latest_ms - offsets.earliest_ms;
   }
   reply_content.max_failing_balance = settings_.GetMaxFailingBalance();
+  reply_content.dead_timeout = settings_.dead_timeout;
   receiver_.SetReplyContent(std::move(reply_content));
 }
 
@@ -412,6 +428,19 @@ void LivenessMonitor::AdoptPeerSilences(const std::vector<const PeerView*>& view
     std::ranges::sort(silences, std::greater());
     Duration& start_time = arrivals_[index].listening_time;
     start_time = std::min(start_time, listening_time_ - silences[required_count - 1]);
+  }
+}
+
+void LivenessMonitor::AdoptPeerMissedTimes(const std::vector<const PeerView*>& views,
+                                           size_t majority) {
+  if (views.empty() || views.size() + 1 < majority) return;
+  size_t server_count = arrivals_.size();
+  for (const PeerView* view : views)
+    server_count = std::min(server_count, view->missed_times.size());
+  for (ServerIndex index = 0; index < server_count; ++index) {
+    Duration min_time = Duration::max();
+    for (const PeerView* view : views) min_time = std::min(min_time, view->missed_times[index]);
+    reliability_.RaiseBalance(index, min_time);
   }
 }
 

@@ -104,7 +104,8 @@ class LivenessMonitor {
   std::string GetMasterVersion(const std::string& name) const;
 
   // Asks `member`, which need not be in the group yet, for its current view.
-  Task<absl::StatusOr<proto::LivenessView>> FetchView(Member member) const;
+  Task<absl::StatusOr<proto::LivenessView>> FetchView(
+      Member member, proto::GetLivenessViewRequest request = {}) const;
 
   // Until HasClusterTime() is true, both return the local wall clock. The second is the median.
   ClusterTime GetClusterTime() const { return clock_.GetOffsets() + GetMonotonicMs(); }
@@ -145,6 +146,8 @@ class LivenessMonitor {
     int64_t clock_offset_ms = 0;
     // Indexed by ServerIndex. An omitted server is not silent.
     std::vector<Duration> silences;
+    // Indexed by ServerIndex. Empty unless this master has just started.
+    std::vector<Duration> missed_times;
     std::vector<ServerIndex> unreliable_servers;
     std::vector<ServerIndex> unresponsive_servers;
     std::string release_version;
@@ -166,6 +169,8 @@ class LivenessMonitor {
   Task<> FetchPeerView(Member member);
   void CombineViews(const std::vector<MemberStatus>& members);
   void AdoptPeerSilences(const std::vector<const PeerView*>& views, size_t majority);
+  // A restarted master continues with the least balance that its peers have for each server.
+  void AdoptPeerMissedTimes(const std::vector<const PeerView*>& views, size_t majority);
   void UpdateUnreliableServers(const std::vector<const PeerView*>& views, size_t majority);
   void UpdateMajoritySilences(const std::vector<const PeerView*>& views, size_t majority);
   void UpdateReachability(bool has_answering_peers);
@@ -186,6 +191,8 @@ class LivenessMonitor {
 
   Semaphore collection_mutex_;
   Duration listening_time_{};
+  // The requests of peer views that have had an answer since the server table was loaded.
+  size_t fetched_view_count_ = 0;
   // When `listening_time_` was read.
   TimePoint collection_time_;
   // The last refresh with recent views of a majority.

@@ -25,6 +25,11 @@ void ReliabilityTracker::AddInterval(ServerIndex server_index, Duration interval
   balance = std::clamp(balance + change, Duration(), kMaxBalance * dead_timeout_);
 }
 
+void ReliabilityTracker::RaiseBalance(ServerIndex server_index, Duration min_balance) {
+  if (server_index >= balances_.size()) balances_.resize(server_index + 1);
+  balances_[server_index] = std::max(balances_[server_index], min_balance);
+}
+
 std::vector<ServerIndex> ReliabilityTracker::ListUnreliableServers(const ServerTable& servers,
                                                                    double mass_fraction) const {
   const Duration threshold = kUnreliableBalance * dead_timeout_;

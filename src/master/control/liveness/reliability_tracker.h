@@ -20,6 +20,10 @@ class ReliabilityTracker {
   // The server was absent for `missed_time` of the `interval` since the previous call for it.
   void AddInterval(ServerIndex server_index, Duration interval, Duration missed_time);
 
+  // Indexed by ServerIndex. An omitted server has a balance of zero.
+  const std::vector<Duration>& GetBalances() const { return balances_; }
+  void RaiseBalance(ServerIndex server_index, Duration min_balance);
+
   // Returns none while so many servers have half of that balance that IsMassFault() holds, and
   // none of a zone that ListDownZones() lists for those servers. The
   // margin covers the start and the end of a common fault, which the servers do not pass together.
