@@ -8,6 +8,9 @@
 
 **Fix.** While it allows no changes, the leader sends the members' addresses to each registered server that it has not heard, with the request for its registration.
 
-**Remains.** A server that was added after the backup is unknown to the leader, and one of 0.4.0 ignores the field. Both need a restart with the new file.
+**Second fix.** A server that was added after the backup is unknown to the leader. A model that tested the operator's tools showed that `fsck` then called files lost whose replicas had moved there, and that no report named a server
+(`restore_on_new_hosts_misses_added_servers.py`). A chunkserver that no master answers now reads the addresses from its file once a second; see `test_masters_on_new_hosts_hear_a_chunkserver_that_the_backup_lacks`.
+
+**Remains.** A chunkserver of 0.4.0 needs a restart with the new file.
 
 **Test.** `test_backup_is_restored_on_new_hosts_while_the_chunkservers_run`. The original script passes.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -59,6 +60,9 @@ struct ChunkserverOptions {
   // Replaces `bandwidth.disk_bandwidth` for these members of `disk_directories`.
   std::map<std::string, uint64_t> disk_bandwidths;
   ChunkserverSettings settings;
+  // If set, returns the addresses that the configuration has now. It runs on another thread while
+  // no master answers, because masters that were restored on new hosts may not know this server.
+  std::function<std::vector<Address>()> load_master_addresses;
 
   uint64_t GetDiskBandwidth(const std::string& directory) const {
     const auto entry = disk_bandwidths.find(directory);

@@ -19,6 +19,10 @@ constexpr uint64_t kMaxReplyAge = 64;
 constexpr uint64_t kFirstWarningAge = 20;
 constexpr uint64_t kWarningPeriod = 240;
 
+// The unanswered heartbeats after which the configuration is read again, and the interval of that.
+constexpr uint64_t kMinReloadAge = 3;
+constexpr Duration kReloadInterval = 1s;
+
 }  // namespace
 
 HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
@@ -32,6 +36,7 @@ HeartbeatSender::HeartbeatSender(Runtime& runtime, ClusterKeys keys,
 Task<> HeartbeatSender::SendHeartbeats() {
   const std::unique_ptr<DatagramSocket> socket = co_await OpenSocket();
   runtime_.Spawn(ReceiveReplies(*socket));
+  if (options_.load_master_addresses) runtime_.Spawn(ReloadMasterAddresses());
   const ChunkserverSettings& settings = options_.settings;
   while (true) {
     auto [heartbeat, publication_time] = exchange_.GetStatus();
@@ -124,10 +129,27 @@ void HeartbeatSender::HandleReply(const proto::HeartbeatReply& reply) {
   exchange_.PublishMasterView(view);
 }
 
-// A master does not reply to a heartbeat that it cannot authenticate.
-void HeartbeatSender::WarnIfUnanswered() const {
+Task<> HeartbeatSender::ReloadMasterAddresses() {
+  while (true) {
+    co_await runtime_.Sleep(kReloadInterval);
+    if (CountUnansweredHeartbeats() < kMinReloadAge) continue;
+    const auto addresses = std::make_shared<std::vector<Address>>();
+    co_await runtime_.Offload([addresses, load_addresses = options_.load_master_addresses] {
+      *addresses = load_addresses();
+    });
+    master_addresses_.insert(addresses->begin(), addresses->end());
+  }
+}
+
+uint64_t HeartbeatSender::CountUnansweredHeartbeats() const {
   uint64_t age = sequence_;
   for (const auto& [name, master] : replies_) age = std::min(age, sequence_ - master.sequence);
+  return age;
+}
+
+// A master does not reply to a heartbeat that it cannot authenticate.
+void HeartbeatSender::WarnIfUnanswered() const {
+  const uint64_t age = CountUnansweredHeartbeats();
   if (age % kWarningPeriod != kFirstWarningAge) return;
   spdlog::warn(
       "no master has answered the last {} heartbeats; check that the masters run, that their UDP "

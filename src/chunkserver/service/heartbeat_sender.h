@@ -42,6 +42,8 @@ class HeartbeatSender {
   Task<std::unique_ptr<DatagramSocket>> OpenSocket();
   Task<> ReceiveReplies(DatagramSocket& socket);
   void HandleReply(const proto::HeartbeatReply& reply);
+  Task<> ReloadMasterAddresses();
+  uint64_t CountUnansweredHeartbeats() const;
   void WarnIfUnanswered() const;
   bool IsRecent(uint64_t sequence) const;
 

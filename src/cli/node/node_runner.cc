@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <utility>
 
 #include <absl/strings/numbers.h>
@@ -134,6 +135,18 @@ MasterOptions BuildMasterOptions(const NodeConfig& config, const NodeSettings& s
           .recovered_state = std::exchange(recovered_state, std::nullopt)};
 }
 
+// Returns none if `config_path` is invalid, belongs to another cluster or could block a reader.
+std::vector<Address> LoadMasterAddresses(const std::string& config_path,
+                                         const std::string& cluster_id) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(config_path, error)) return {};
+  const absl::StatusOr<NodeConfig> config = LoadNodeConfig(config_path);
+  if (!config.ok() || config->cluster_id != cluster_id) return {};
+  std::vector<Address> addresses;
+  for (const Member& master : config->masters) addresses.push_back(master.address);
+  return addresses;
+}
+
 ChunkserverOptions BuildChunkserverOptions(const NodeConfig& config, const NodeSettings& settings,
                                            bool format_empty_disks) {
   ChunkserverOptions options = {.name = config.name,
@@ -184,8 +197,10 @@ absl::Status RunNode(NodeRole role, const std::string& config_path, bool format_
   ConfigureLogging(settings);
   RaiseDescriptorLimit();
   if (role == NodeRole::kChunkserver) {
-    return RunServer<Chunkserver>(config, keys,
-                                  BuildChunkserverOptions(config, settings, format_empty_disks));
+    ChunkserverOptions options = BuildChunkserverOptions(config, settings, format_empty_disks);
+    options.load_master_addresses =
+        std::bind_front(LoadMasterAddresses, config_path, config.cluster_id);
+    return RunServer<Chunkserver>(config, keys, options);
   }
   if (format_empty_disks) RETURN_IF_ERROR(FormatMasterDirectory(config.directories.front()));
   RETURN_IF_ERROR(CheckMasterDirectory(config.directories.front()));

@@ -118,12 +118,7 @@ def test_data_directory_of_newer_version_is_refused_and_unchanged(deployed_clust
     assert path.read_bytes() == content
 
 
-def test_backup_is_restored_on_new_hosts_while_the_chunkservers_run(deployed_cluster):
-    cluster = deployed_cluster
-    cluster.write_file("/file", CONTENT)
-    backup_path = cluster.directory / "backup"
-    cluster.run_command("master-state", "backup", backup_path,
-                        "--config", cluster.nodes["master1"].config_file)
+def restore_on_new_hosts(cluster, backup_path):
     for name in cluster.masters:
         cluster.remove_node(name)
     cluster.masters = {}
@@ -140,9 +135,38 @@ def test_backup_is_restored_on_new_hosts_while_the_chunkservers_run(deployed_clu
         cluster.run_command(*action, "--config", node.config_file)
         cluster.start_node(name)
 
+
+def test_backup_is_restored_on_new_hosts_while_the_chunkservers_run(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", CONTENT)
+    backup_path = cluster.directory / "backup"
+    cluster.run_command("master-state", "backup", backup_path,
+                        "--config", cluster.nodes["master1"].config_file)
+    restore_on_new_hosts(cluster, backup_path)
+
     cluster.run_command("accept-restore")
 
     assert cluster.read_file("/file") == CONTENT
+
+
+def test_masters_on_new_hosts_hear_a_chunkserver_that_the_backup_lacks(deployed_cluster):
+    cluster = deployed_cluster
+    backup_path = cluster.directory / "backup"
+    cluster.run_command("master-state", "backup", backup_path,
+                        "--config", cluster.nodes["master1"].config_file)
+
+    def count_live_servers():
+        return cluster.get_report("status")["chunkservers"]["live"]
+
+    expected_count = count_live_servers() + 1
+    cluster.racks["rack5"] = [cluster.racks["rack1"][0].removesuffix("1") + "5"]
+    cluster.apply_topology()
+    wait_until(lambda: count_live_servers() == expected_count)
+    restore_on_new_hosts(cluster, backup_path)
+
+    cluster.run_command("accept-restore")
+
+    wait_until(lambda: count_live_servers() == expected_count)
 
 
 def test_formatted_half_of_a_grown_group_joins_it_with_the_earlier_files(deployed_cluster):
