@@ -11,4 +11,5 @@ If those servers also restarted, `status` counted no chunk as unavailable, where
 
 **Test.** `ReportTest.ChunkBehindBlockedPortsIsUnavailableAlsoAfterARestart`.
 
-**Limit.** A server that returns at another, blocked address is still unchecked until it is declared dead.
+**Second fix.** A server that returned at another, blocked address stayed unchecked until it was declared dead, because only the requests to its registered address counted. Those to the new one now count too, unless the registered boot answers.
+`ReportTest.ChunkIsUnavailableAfterARestartAtAnotherBlockedAddress` failed before.

@@ -63,6 +63,30 @@ TEST_F(ReportTest, ChunkBehindBlockedPortsIsUnavailableAlsoAfterARestart) {
   expect_unavailable_count(0);
 }
 
+TEST_F(ReportTest, ChunkIsUnavailableAfterARestartAtAnotherBlockedAddress) {
+  options_.master.control.dead_timeout = 10min;
+  StartCluster(1);
+  const Nodes holders = FindReplicaServers();
+  const auto wait_for_unavailable_count = [&](uint64_t count) {
+    return WaitForStatus([&](const auto& status) {
+      return status.chunks().unavailable() == count &&
+             status.chunkservers().suspect() == count * holders.size();
+    });
+  };
+  CutPower(holders);
+  for (ServerNode* node : holders) {
+    node->port = "7001";
+    node->host->GetInterface().has_blocked_ports = true;
+  }
+  StartNodes(holders);
+  GetWorld().RunFor(5s);
+
+  EXPECT_TRUE(wait_for_unavailable_count(1));
+
+  for (ServerNode* node : holders) node->host->GetInterface().has_blocked_ports = false;
+  EXPECT_TRUE(wait_for_unavailable_count(0));
+}
+
 TEST_F(ReportTest, ChunkOfDeadServersIsLostOnlyOnceTheyReturnWithoutTheirDisks) {
   StartCluster(1);
   const Nodes holders = FindReplicaServers();

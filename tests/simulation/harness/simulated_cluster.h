@@ -64,6 +64,7 @@ struct ServerNode {
   SimulatedHost* host = nullptr;
   // Of a chunkserver, from its next start on.
   std::string zone;
+  std::string port = "7000";
   std::vector<std::string> disk_directories;
   std::vector<SimulatedDisk*> disks;
   // The latest process, and its master if that has started.
@@ -112,7 +113,7 @@ class SimulatedCluster {
   // process that starts later. Neither starts it nor changes the members.
   ServerNode& AddSuccessor(const ServerNode& old_master);
   void RetireMaster(ServerNode& master);
-  static Address GetAddress(const ServerNode& node) { return node.GetName() + ":7000"; }
+  static Address GetAddress(const ServerNode& node) { return node.GetName() + ":" + node.port; }
 
   // Starts a client process with the administrator's key on the host `host_name`.
   ClientNode StartClient(const std::string& host_name, Duration timeout = 60s);

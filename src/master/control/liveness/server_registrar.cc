@@ -125,7 +125,11 @@ Task<absl::Status> ServerRegistrar::RegisterServer(std::string name) {
                   "another running chunkserver has the name of the one at " + sender.address);
   } else {
     examinations_[boot].is_clone = false;
-    if (!is_known_address) registration = co_await FetchRegistration(sender.address, std::nullopt);
+    if (!is_known_address) {
+      // The registered boot has not answered either, so a failure counts against the server.
+      registration =
+          co_await FetchRegistration(sender.address, record.is_dead ? std::nullopt : server_index);
+    }
   }
   CO_RETURN_IF_ERROR(registration.status());
   if (registration->name() != name) {
