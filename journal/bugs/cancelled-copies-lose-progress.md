@@ -12,4 +12,4 @@
 
 **Remains.** The leader does not prefer the disk with the prefix. A copy that restarts on another destination, or on a chunkserver of an earlier release, still starts at the first byte.
 Where the destination's disk limits the repair, [reading the prefix back](kept-prefix-installed-unread.md) takes about as long as writing it. Only the first case was measured: with six simulated racks and a bit flipped at 90% of a source, the repair took 1.04 times its bound, and 0.66 times without the flip.
-`test_short_repair_with_a_damaged_source_meets_the_bound` is its expected failure.
+Later, 7 of 12 seeds took 1.00 to 1.07 times the bound, and the others 0.83 to 0.88 times. The expected failure, `test_short_repair_with_a_damaged_source_meets_the_bound`, had passed for its one seed, and now takes the worst of eight.

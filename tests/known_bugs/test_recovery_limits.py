@@ -5,6 +5,7 @@ A test is not strict if its bug depends on the timing of an election or of a bac
 
 import os
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -250,4 +251,31 @@ def test_formatted_masters_that_start_alone_join_their_grown_group(deployed_clus
         cluster.start_node(name)
 
     result = cluster.try_command("mkdir", "/directory", "--timeout=6s")
+    check_promise(result.returncode == 0, result.stderr.decode())
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_audit_accepts_an_interrupted_append(cluster):
+    cluster.start_nodes(*TOPOLOGY)
+    cluster.write_file("/file", b"")
+    node = cluster.get_nodes(role="chunkserver")[0]
+
+    def find_open_replica():
+        return max(Path(node.data_directory).glob("replicas/*.open"),
+                   key=lambda path: path.stat().st_size)
+
+    with cluster.start_command("write", "--non-atomic", "-", "/file", "--offset=0",
+                               stdin=subprocess.PIPE) as appender:
+        appender.stdin.write(generate_bytes(MIB))
+        appender.stdin.flush()
+        wait_until(lambda: cluster.get_report("stat", "/file")["size"] == MIB)
+        kill_nodes(cluster)
+        appender.kill()
+    cluster.run_command("audit", "--allow-open", node.data_directory)
+    # The power cut has spared a data sector of the next record, but not its header.
+    with open(find_open_replica(), "ab") as file:
+        file.write(bytes(4096) + generate_bytes(4096))
+
+    result = cluster.try_command("audit", "--allow-open", node.data_directory)
+
     check_promise(result.returncode == 0, result.stderr.decode())

@@ -19,10 +19,10 @@ SCENARIO_TIMEOUT_SECONDS = 600
 @pytest.fixture
 def measure_scenario(tmp_path):
     """A function that runs one scenario, and returns one of its recorded properties."""
-    def run_scenario(scenario_name, property_name):
+    def run_scenario(scenario_name, property_name, *options):
         report_file = tmp_path / "report.json"
         subprocess.run([SCENARIO_BINARY, f"--gtest_filter=*.{scenario_name}",
-                        f"--gtest_output=json:{report_file}"],
+                        f"--gtest_output=json:{report_file}", *options],
                        check=True, timeout=SCENARIO_TIMEOUT_SECONDS)
         [suite] = json.loads(report_file.read_text())["testsuites"]
         [scenario] = suite["testsuite"]
@@ -55,9 +55,11 @@ def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 def test_short_repair_with_a_damaged_source_meets_the_bound(measure_scenario):
-    """Not strict, because most changes alter the plan."""
-    ratio = measure_scenario("DamagedSourceLateInAShortRepair", "bound_ratio")
-    check_promise(ratio <= 1, f"the repair took {ratio} times its bound")
+    """The worst of eight seeds decides. Not strict, because most changes alter the plans."""
+    for seed in range(8):
+        ratio = measure_scenario("DamagedSourceLateInAShortRepair", "bound_ratio",
+                                 f"--gtest_random_seed={seed}")
+        check_promise(ratio <= 1, f"the repair took {ratio} times its bound with seed {seed}")
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
@@ -126,3 +128,28 @@ def test_long_job_keeps_its_work_beside_a_slow_server(measure_scenario):
 def test_status_names_a_moderately_slow_disk(measure_scenario):
     fault_count = measure_scenario("WritesBesideADiskAtAThirtiethOfItsRate", "fault_count")
     check_promise(fault_count > 0, "the status named no fault")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_masters_start_with_the_right_time_beside_a_wrong_clock(measure_scenario):
+    seconds = measure_scenario("StartWithAWrongClockAndAnAbsentMaster", "error_seconds")
+    check_promise(seconds < 60, f"a modification time is wrong by {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_repair_of_several_racks_leaves_room_for_writes(measure_scenario):
+    rack_count = measure_scenario("RepairOfThreeRacksInAClusterThatIsThreeQuartersFull",
+                                  "writable_rack_count")
+    check_promise(rack_count >= 3, f"{rack_count} of 7 running racks are writable")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_scrub_of_tiny_records_takes_a_quarter_of_a_disk(measure_scenario):
+    percent = measure_scenario("ScrubOfTinyRecords", "peak_percent")
+    check_promise(percent <= 25, f"the scrub read at {percent}% of the disk's bandwidth")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_failover_continues_a_cold_encoding(measure_scenario):
+    is_continued = measure_scenario("FailoverDuringColdEncoding", "is_continued")
+    check_promise(is_continued == 1, "the new leader discarded the pending stripe")
