@@ -61,6 +61,8 @@ class ChunkClasses {
   absl::btree_set<ChunkId> remainder_chunk_ids;
   // The standard stripes that are to be replaced, because they keep members from becoming cold.
   absl::btree_set<StripeId> vacated_stripe_ids;
+  // The latest new cold stripe had no space, until the copies of earlier ones are reduced.
+  bool awaits_reductions = false;
   // The members of cold stripes that have three copies again, and now need a standard stripe.
   absl::btree_set<ChunkId> restored_chunk_ids;
   // The copies that compaction has made of cold data. They need a cold stripe before files use

@@ -170,7 +170,7 @@ void ClassSurveyor::ExamineStandardStripe(const Stripe& stripe) {
       continue;
     }
     // A replacement for each member that becomes cold would read the others many times.
-    if (code_ && IsColdCandidate(term_, chunk_id) &&
+    if (code_ && !classes_.awaits_reductions && IsColdCandidate(term_, chunk_id) &&
         !classes_.remainder_chunk_ids.contains(chunk_id)) {
       return;
     }

@@ -253,7 +253,7 @@ void ColdEncoder::PrepareRegrouping(const ColdPlanner::Regrouping& regrouping) {
 }
 
 std::optional<uint64_t> ColdEncoder::AdmitParity(std::span<const ColdPlan> plans,
-                                                 const ColdCode& code) const {
+                                                 const ColdCode& code) {
   uint64_t parity_bytes = 0;
   for (const ColdPlan& plan : plans) {
     parity_bytes +=
@@ -265,10 +265,14 @@ std::optional<uint64_t> ColdEncoder::AdmitParity(std::span<const ColdPlan> plans
           ? term_.GetParityCensus().GetTotals().held_bytes
           : classes_.status.bytes_to_reduce() / code.data_count * code.parity_count;
   const uint64_t byte_count = (parity_bytes + waiting_bytes) / kReplicaCount;
+  if (plans.front().replaced_stripe_id == 0) {
+    classes_.awaits_reductions =
+        byte_count > term_.GetWritableSpace().byte_count / kWritableSpaceDivisor;
+  }
   // Replacements and compaction free more than they take, so one job at a time may use all the
   // space.
   const bool may_use_all_space =
-      jobs_.GetRunningCount() == 0 &&
+      running_chunk_ids_.empty() &&
       (plans.front().replaced_stripe_id != 0 ||
        std::ranges::any_of(plans.front().members, &ColdPlan::Member::is_required));
   if (!throttle_.HasSpace(byte_count) &&

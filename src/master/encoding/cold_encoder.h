@@ -55,7 +55,7 @@ class ColdEncoder {
   Task<> PlanRemainders(Teams& teams, ColdCode code, bool has_seen_all_files);
   // Returns the parity of `plans` in the unit of WritableSpace, or nullopt if they have to wait for
   // space.
-  std::optional<uint64_t> AdmitParity(std::span<const ColdPlan> plans, const ColdCode& code) const;
+  std::optional<uint64_t> AdmitParity(std::span<const ColdPlan> plans, const ColdCode& code);
   // Has the members of the dissolved stripes restored to three copies, if there is space for them.
   void PrepareRegrouping(const ColdPlanner::Regrouping& regrouping);
   // One job encodes all `plans`, and commits them together.

@@ -91,6 +91,15 @@ class StripeReleaseTest : public SingleCopyTest, public testing::WithParamInterf
     GetWorld().RunFor(5s);
   }
 
+  void SetAvailableBytes(uint64_t byte_count) {
+    for (const ServerNode* node : SelectNodes()) {
+      SimulatedDisk& disk = *node->disks.front();
+      disk.GetConditions().capacity_bytes = kFullDiskBytes;
+      disk.GetConditions().foreign_bytes = kFullDiskBytes - disk.GetUsedBytes() - byte_count;
+    }
+    GetWorld().RunFor(5s);
+  }
+
   void ChangeSetting(const std::string& key, const std::string& value) {
     ASSERT_OK(Administer([&](auto& request) {
       auto& entry = *request.mutable_update_settings()->add_entries();
@@ -271,6 +280,41 @@ TEST_P(StripeReleaseTest, NearlyFullClusterReplacesAStripeWithOneVacancy) {
   PurgeFile(0);
   EXPECT_TRUE(KeepsStripes(1min));
   EXPECT_EQ(CountFiles(purged_id), 0U);
+}
+
+TEST_P(StripeReleaseTest, ConversionThatLacksSpaceForAllItsParityProceedsInRounds) {
+  options_.chunkserver.disk_reserve_bytes = kMiB;
+  StartWithFiles(0);
+  // The order of the chunks differs from that of the files, as after interleaved appends.
+  SetRebalanceRate(0);
+  for (int index = 0; index < 120; ++index) ASSERT_OK(WriteText(GetPath(index), ""));
+  for (int index = 0; index < 120; ++index) {
+    ASSERT_OK(AppendText(GetPath(index * 37 % 120), std::string(content_.GetView())));
+  }
+  SetRebalanceRate(1);
+  GetWorld().RunFor(3 * options_.master.parity_interval);
+  SetAvailableBytes(7 * kMiB);
+
+  ASSERT_OK(SetRule("/data"));
+
+  EXPECT_TRUE(WaitForConversion());
+}
+
+TEST_P(StripeReleaseTest, NearlyFullClusterReplacesASparseColdStripe) {
+  options_.chunkserver.disk_reserve_bytes = kMiB;
+  StartWithColdFiles(12);
+  const ChunkId purged_id = chunk_ids_[GetPath(0)];
+  SetAvailableBytes(3 * kMiB / 2);
+  // Eight disks have room for the parity of a stripe, which exceeds an eighth of that space.
+  for (const ServerNode* node : SelectNodes()) {
+    if (node->GetName().ends_with("-0") && node->GetName() < "chunkserver8")
+      node->disks.front()->GetConditions().foreign_bytes -= 11 * kMiB / 2;
+  }
+  GetWorld().RunFor(5s);
+
+  for (int index = 0; index < 11; ++index) PurgeFile(index);
+
+  EXPECT_TRUE(WaitUntil([&] { return CountFiles(purged_id) == 0; }));
 }
 
 TEST_P(StripeReleaseTest, ClusterWithoutSpaceRemovesOnlyTheStripesThatMakeRoom) {
