@@ -37,6 +37,45 @@ TEST_F(ColdScenario, PartialPurgeInAFullCluster) {
   RecordFreedMembers();
 }
 
+TEST_F(ColdScenario, DiskLossAfterABackupFromBeforeTheConversion) {
+  ASSERT_NO_FATAL_FAILURE(StartUnreducedCluster());
+  CreateBackup("latest");
+  ASSERT_TRUE(WaitForConversion());
+  ASSERT_TRUE(WaitUntil([&] { return CountDataFiles() == kDataCount; }));
+  CutPower(ListMemberServers(1));
+  RestoreBackup("older");
+  ASSERT_OK(AcceptOlderRestore());
+  GetWorld().RunFor(1min);
+  RecordProperty("intact_count", ReadText("/data/file") == content_.GetView() ? 1 : 0);
+}
+
+class BackupScenario : public SingleCopyTest {
+ protected:
+  // Half of a standard stripe of the backup becomes cold, and is purged.
+  void RecordDeletedMembers(FeatureLevel feature_level) {
+    options_.master.control.initial_feature_level = feature_level;
+    StartCluster(kDataCount);
+    const std::string path = "/archive/file";
+    ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/archive")));
+    ASSERT_OK(WriteFile(path));
+    GetWorld().RunFor(4 * options_.master.parity_interval);
+    CreateBackup();
+    const Stripe stripe = GetFirstStripe();
+    ASSERT_OK(SetRule("/archive"));
+    ASSERT_TRUE(WaitUntil([&] { return GetFirstStripe().stripe_id != stripe.stripe_id; }));
+    ASSERT_OK(Purge(path));
+    GetWorld().RunFor(1min);
+    const auto deleted_count = std::ranges::count_if(stripe.chunk_ids, [&](ChunkId id) {
+      return GetState().GetChunks().FindChunk(id) == nullptr;
+    });
+    RecordProperty("deleted_count", static_cast<int>(deleted_count));
+  }
+};
+
+TEST_F(BackupScenario, PurgeAfterAClassChangeAtLevel4) { RecordDeletedMembers(kFeatureLevel4); }
+
+TEST_F(BackupScenario, PurgeAfterAClassChangeAtLevel5) { RecordDeletedMembers(kFeatureLevel5); }
+
 using RebuildScenario = ParityTest;
 
 TEST_F(RebuildScenario, RebuildOfOneBlock) {

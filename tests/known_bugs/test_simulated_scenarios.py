@@ -118,6 +118,19 @@ def test_full_cluster_replaces_a_sparse_cold_stripe(measure_scenario):
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_purge_at_level_4_keeps_the_stripe_of_the_backup(measure_scenario):
+    assert measure_scenario("PurgeAfterAClassChangeAtLevel5", "deleted_count") == 0
+    deleted_count = measure_scenario("PurgeAfterAClassChangeAtLevel4", "deleted_count")
+    check_promise(deleted_count == 0, f"{deleted_count} members of the stripe were deleted")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_backup_from_before_a_conversion_survives_one_disk(measure_scenario):
+    intact_count = measure_scenario("DiskLossAfterABackupFromBeforeTheConversion", "intact_count")
+    check_promise(intact_count == 1, "an unchanged file of the backup is unreadable")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_long_job_keeps_its_work_beside_a_slow_server(measure_scenario):
     baseline_seconds = measure_scenario("LongCompactionWithoutAFault", "seconds")
     seconds = measure_scenario("LongCompactionWithASlowLastDestination", "seconds")
