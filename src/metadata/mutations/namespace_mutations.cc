@@ -13,6 +13,9 @@
 namespace rackfs::metadata {
 namespace {
 
+// Decides the results of logged commands.
+constexpr int kMaxSkippedRecordCount = 10'000;
+
 bool IsBelow(const ResolvedPath& path, const ResolvedPath& ancestor) {
   return path.components.size() > ancestor.components.size() &&
          std::equal(ancestor.components.begin(), ancestor.components.end(),
@@ -219,6 +222,14 @@ absl::Status Mutation::Undelete(const proto::Undelete& request) {
   ASSIGN_OR_RETURN(const InodeSlot slot, FindTrashEntry(request));
   // A copy, because the resolved path points into it.
   const Detachment entry = *tables_.inodes[slot].GetDetachment();
+  if (!entry.renamed_path.empty()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s was not deleted: this trash entry is empty, and records %s. `rackfs undelete -r "
+        "--oldest` undoes that",
+        entry.path,
+        entry.renamed_path == entry.path ? "a change of its attributes or storage class"
+                                         : "its rename by a --no-purge key"));
+  }
   return RestoreInode(slot, entry.team_id,
                       request.destination().empty() ? entry.path : request.destination());
 }
@@ -300,9 +311,16 @@ absl::StatusOr<InodeSlot> Mutation::FindTrashEntry(const proto::Undelete& reques
   for (TrashRange& range : ranges) {
     const auto oldest = trash.lower_bound(range.start);
     range.start.sequence = std::numeric_limits<uint64_t>::max();
-    if (const auto end = trash.upper_bound(range.start); oldest != end) {
-      slots_by_sequence[std::prev(end)->first.sequence] = std::prev(end)->second;
+    const auto end = trash.upper_bound(range.start);
+    if (oldest == end) continue;
+    // Prefers a deleted entry to the records of directory changes.
+    auto entry = std::prev(end);
+    for (int count = 0; count < kMaxSkippedRecordCount && entry != oldest &&
+                        !tables_.inodes[entry->second].GetDetachment()->renamed_path.empty();
+         ++count) {
+      --entry;
     }
+    slots_by_sequence[entry->first.sequence] = entry->second;
   }
   if (slots_by_sequence.empty()) {
     return absl::NotFoundError(

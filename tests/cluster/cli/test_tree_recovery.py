@@ -480,6 +480,22 @@ def test_restored_file_does_not_return_to_the_path_of_a_purged_rename(recovery):
     assert recovery.read_files() == {"data/file": b"original"}
 
 
+def test_plain_undeletion_keeps_the_records_of_a_directory(recovery):
+    originals = {"data/file": b"first", "other/file": b"second"}
+    recovery.write_files(recovery.owner, originals)
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "rm", "-r", "./other")
+    recovery.run_change(recovery.key, "mv", "./data", "./other")
+    recovery.run_change(recovery.key, "attributes", "./other", "--set=origin=attacker")
+    recovery.run_change(recovery.key, "mv", "./other", "./hidden")
+
+    assert b"was not deleted" in recovery.try_change(recovery.owner, "undelete", "./data").stderr
+    recovery.run_change(recovery.owner, "undelete", "./other")
+    recovery.run_recovery()
+
+    assert recovery.read_files() == originals
+
+
 def test_time_before_the_recorded_recoveries_is_refused(recovery):
     recovery.write_files(recovery.owner, {"file": b"original"})
     recovery.record_start_time()
