@@ -6,6 +6,8 @@
 
 **Fix.** `FileOwnership` compares the link sequences of the file and its ancestors with the mirrored version. Versions from before the epoch of that run count only if the first site still has that epoch, or has a `mirror.state` from it.
 
-**Limit.** A change of attributes or times has no sequence number, so one within 2 ms of the instant is still no conflict.
+**Limit.** A change of attributes or times has no sequence number, so one within 2 ms of the instant was still no conflict: a mount that set the times of 2,000 files beside a run showed that in one of four trials.
+The failback now also compares the properties with those of the second site's copy, if that is unchanged and the first site was not restored. Otherwise the limit remains. Counting the last 2 ms before the instant as conflicts was built
+and dropped, because the masters' time can step back by more.
 
-**Tests.** `FileOwnershipTest`, `test_failback_after_a_second_restore_keeps_the_files_of_the_later_backup`.
+**Tests.** `FileOwnershipTest`, `test_failback_notices_times_that_were_set_just_after_the_instant`, `test_failback_after_a_second_restore_keeps_the_files_of_the_later_backup`.

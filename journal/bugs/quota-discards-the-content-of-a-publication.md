@@ -12,8 +12,7 @@
 
 **Cost.** The content of a file that exceeds the quota stays charged until the publication succeeds or a later run has superseded it.
 
-**Still open.** A publication can replace a file whose data another path is to share. If it is interrupted between the two, `finish-sync` needs that file from the trash, which keeps it for less than `staging.lifetime`.
-Staging a copy of each such file would charge it twice. `test_finish_sync_needs_no_base_from_the_trash` shows it.
+A publication could also [need a file from the trash](finish-sync-needs-a-trashed-base.md).
 
 **Regression.** A model that tested this fix found that the kept content failed the next run for the quota although the source had shrunk.
 A run whose staging fails beside an earlier journal now discards the obsolete content and starts over (`test_content_of_a_stopped_publication_does_not_fail_the_next_run`). It names the files that failed the first time too.

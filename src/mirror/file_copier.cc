@@ -89,6 +89,23 @@ absl::StatusOr<ContentPart> FileCopier::StageContent(const FileInfo& file, uint6
   return MakeStagedPart(*gaps);
 }
 
+absl::StatusOr<bool> FileCopier::StageBase(const FileInfo& file, const ContentPart& base,
+                                           const std::string& path) {
+  absl::StatusOr<FileInfo> staging_file =
+      staging_area_.OpenFile(GetStagingName(file, 0), path, /*replaces_data=*/true);
+  if (staging_file.ok() && staging_file->size == 0) {
+    staging_file = client_
+                       .ConcatenateIntoStagingFile(
+                           {{FileReference::FromId(base.file_id), {0, base.length}, base.version}},
+                           staging_file->file_id)
+                       .Get();
+  }
+  if (absl::IsResourceExhausted(staging_file.status())) return false;
+  // The source supplies what the base has lost.
+  if (!absl::IsDataLoss(staging_file.status())) RETURN_IF_ERROR(staging_file.status());
+  return true;
+}
+
 absl::StatusOr<FileInfo> FileCopier::PublishCopy(const FileInfo& file, const std::string& path,
                                                  const FileLocation& location,
                                                  const std::optional<FileInfo>& original,

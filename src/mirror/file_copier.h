@@ -57,6 +57,10 @@ class FileCopier {
   absl::StatusOr<ContentPart> StageContent(const FileInfo& file, uint64_t offset,
                                            const std::string& path, bool replaces_data,
                                            const TransferOptions& options);
+  // Lets the staged content of `file` from offset zero share the data of `base`, unless it has
+  // begun. Returns false if the destination has no room for that.
+  absl::StatusOr<bool> StageBase(const FileInfo& file, const ContentPart& base,
+                                 const std::string& path);
   // Returns the result of the StageContent() of an earlier run, which had `hole_bytes`.
   absl::StatusOr<ContentPart> FindStagedContent(const FileInfo& file, uint64_t offset,
                                                 uint64_t hole_bytes);

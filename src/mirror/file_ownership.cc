@@ -41,6 +41,17 @@ bool BelongsToOtherMirror(const PartialTree& source, const PartialTree& destinat
   return false;
 }
 
+// True if `copy` is an unchanged copy of `file` of `history_id`, whose properties have changed
+// since.
+bool HasOtherPropertiesThanCopy(const FileInfo& file, const std::optional<FileInfo>& copy,
+                                uint64_t history_id) {
+  if (history_id == 0 || !copy || copy->is_directory) return false;
+  const std::optional<FileOrigin> origin = FileOrigin::FindInFile(*copy);
+  return origin && origin->history_id == history_id && origin->file_id == file.file_id &&
+         origin->version == file.version && origin->IsUnchanged(*copy) &&
+         !HasEqualProperties(file, *copy);
+}
+
 }  // namespace
 
 bool FileOwnership::IsOwnCopy(const PartialTree& source, const PartialTree& destination,
@@ -70,6 +81,11 @@ bool FileOwnership::IsReplaceable(const PartialTree& source, const PartialTree& 
   if (IsOwnCopy(source, destination, path)) return true;
   if (!replaceable_instant) return false;
   const FileInfo file = *destination.FindFile(path);
+  // Change times are too coarse for the first milliseconds after the instant.
+  if (HasOtherPropertiesThanCopy(file, source.FindFile(path),
+                                 replaceable_instant->copied_history_id)) {
+    return false;
+  }
   const uint64_t link_sequence = FindLatestLink(destination, path).sequence;
   const uint64_t version = std::max(file.version, link_sequence);
   const int64_t change_time_unix_ns =

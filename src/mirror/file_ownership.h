@@ -15,6 +15,9 @@ struct ReplaceableInstant {
   uint64_t max_version = 0;
   // A change of properties has no version.
   int64_t max_change_time_unix_ns = 0;
+  // If not zero, the history id of the destination, from which the source has copied this instant,
+  // and which has not been restored since.
+  uint64_t copied_history_id = 0;
 };
 
 // Decides which files of the destination a mirror may change or delete. Each `destination` must

@@ -37,6 +37,11 @@ bool IsBaseDeleted(const MirrorPlan& plan, const PlannedFile& planned) {
   return std::ranges::binary_search(plan.deleted_paths, planned.base_path, DepthFirstOrder());
 }
 
+bool HasBase(const PreparedContents& contents, uint64_t source_file_id) {
+  const auto content = contents.find(source_file_id);
+  return content != contents.end() && content->second.base.file_id != 0;
+}
+
 }  // namespace
 
 absl::Status MirrorExecutor::StageFiles(const MirrorPlan& plan,
@@ -216,7 +221,9 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
     content.base = {base.file_id, base.version, planned.prefix.length};
   }
   const bool is_certain = planned.prefix.is_certain || content.base.length == 0;
-  if (earlier_contents != nullptr && (!is_certain || planned.copied_bytes > 0)) {
+  if (earlier_contents != nullptr &&
+      (!is_certain || planned.copied_bytes > 0 ||
+       (planned.may_lose_base && !HasBase(*earlier_contents, file.file_id)))) {
     // Its base may be in the trash by now.
     const auto earlier = earlier_contents->find(file.file_id);
     content = earlier == earlier_contents->end() ? PreparedContent() : earlier->second;
@@ -228,6 +235,17 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
   if (!is_certain) {
     ASSIGN_OR_RETURN(const bool is_equal, copier_.HasEqualPrefix(file, content.base));
     if (!is_equal) content.base = {};
+  }
+  // The journal must not depend on a file in the trash. The publication would need this quota too.
+  if (planned.may_lose_base && content.base.length > 0 && is_staged_ && !earlier_contents) {
+    ASSIGN_OR_RETURN(const bool is_staged, copier_.StageBase(file, content.base, planned.path));
+    if (is_staged) {
+      content.base = {};
+      ASSIGN_OR_RETURN(content.staged,
+                       copier_.StageContent(file, 0, planned.path, /*replaces_data=*/true,
+                                            MakeTransferOptions()));
+      return content;
+    }
   }
   if (content.base.length == file.size) return content;
   const bool is_appended = ChangesBase(planned, content);

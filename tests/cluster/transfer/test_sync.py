@@ -170,6 +170,18 @@ def test_snapshots_share_the_data_of_files_that_have_grown_since(mirror):
     mirror.check_equal_trees()
 
 
+def test_snapshot_inside_the_tree_shares_the_data_of_unchanged_files(mirror):
+    mirror.write_source_files({f"live/{index}": generate_bytes(MIB, index) for index in range(3)})
+    for _ in range(2):
+        mirror.run_sync("--delete")
+
+    for night in range(2):
+        mirror.change_source("snapshot", "./live", f"./night-{night}")
+        assert mirror.run_sync("--delete")["copied_bytes"] == 0
+        mirror.check_equal_trees()
+    assert mirror.list_trashed_paths() == []
+
+
 def test_equal_size_time_and_crc32c_do_not_hide_a_change(mirror, tmp_path):
     for content in (b"first", b"other"):
         tree = write_tree(tmp_path / "tree", {"file": append_crc32c(content)})
@@ -416,6 +428,34 @@ def test_open_file_on_a_mount_of_the_destination_sees_an_append(mirror, tmp_path
         mirror.change_source("append", "-", "./log", stdin=b"tail")
         mirror.run_sync()
         assert file.read() == b"tail"
+
+
+@pytest.mark.root
+def test_failback_notices_times_that_were_set_just_after_the_instant(mirror, tmp_path):
+    def get_times(cluster, path):
+        return {entry["path"].rpartition("/")[2]: entry["modification_time"]
+                for entry in cluster.get_report("ls", path)}
+
+    names = [str(index) for index in range(1000)]
+    (tmp_path / "files").mkdir()
+    for name in names:
+        (tmp_path / "files" / name).touch()
+    mirror.change_source("put", "-r", f"{tmp_path}/files/.", mirror.source_path)
+    mirror.run_sync()
+    with (run_mount(mirror.source, tmp_path / "mount", "--path", mirror.source_path) as mount,
+          ThreadPoolExecutor(8) as executor):
+        for seconds in range(1, 4):
+            updates = executor.map(lambda name: os.utime(mount / name, (seconds, seconds)), names)
+            next(updates)
+            mirror.run_sync()
+            list(updates)
+            times = get_times(mirror.source, mirror.source_path)
+            copied_times = get_times(mirror.destination, mirror.destination_path)
+
+            changes = mirror.get_reverse_mirror().list_changes()
+
+            assert {f"conflict {name}" for name in names
+                    if times[name] != copied_times[name]} <= set(changes)
 
 
 def test_failed_file_is_named_and_postpones_only_the_deletions(mirror, tmp_path):

@@ -214,6 +214,38 @@ def test_publication_that_exceeds_the_quota_can_be_finished(mirror, tmp_path):
     mirror.check_equal_trees()
 
 
+@pytest.mark.parametrize("tail", [b"", b"tail"])
+def test_finish_sync_needs_no_base_from_the_trash(mirror, tmp_path, tail):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.write_source_files({"log": generate_bytes(3 * MIB)})
+    mirror.run_sync()
+    mirror.change_source("append", "-", "./log", stdin=tail)
+    mirror.change_source("mv", "./log", "./log.1")
+    mirror.write_source_files({"log": b"2" * (3 * MIB - 1)})
+    assert "log.1: quota" in mirror.get_error()
+    mirror.destination.run_command("team", "quota", name, "--bytes=1GiB")
+    # This stands for the end of trash.lifetime.
+    mirror.destination.run_command("trash", "purge", f"/{name}")
+
+    assert finish_sync(mirror).returncode == 0
+    mirror.check_equal_trees()
+
+
+def test_rotation_sends_only_new_bytes_within_a_tight_quota(mirror, tmp_path):
+    name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
+    mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")
+    mirror.write_source_files({"log": generate_bytes(2 * MIB), "log.1": b"1" * (2 * MIB)})
+    mirror.run_sync("--delete")
+    mirror.change_source("append", "-", "./log", stdin=b"tail")
+    mirror.change_source("mv", "./log.1", "./log.2")
+    mirror.change_source("mv", "./log", "./log.1")
+    mirror.write_source_files({"log": b"new"})
+
+    assert mirror.run_sync("--delete")["copied_bytes"] == len(b"tail" + b"new")
+    mirror.check_equal_trees()
+
+
 def test_content_of_a_stopped_publication_does_not_fail_the_next_run(mirror, tmp_path):
     name, mirror = mirror_to_new_team(mirror, tmp_path / "team")
     mirror.destination.run_command("team", "quota", name, "--bytes=5MiB")

@@ -1,0 +1,16 @@
+# `sync` sent every snapshot inside its tree again (partly open)
+
+**Found by** a model that followed the manual as a user (user-5).
+
+**How it showed.** Each nightly read-only snapshot crossed the link and filled the disks of the second site again, until the quota stopped the mirror.
+
+**Cause.** Only displaced files of the destination served as bases, and an incremental run does not know the unchanged ones.
+
+**Fix.** A new file shares the data of an unchanged one with its version. A run whose new files have older content, of at least 1 MiB and 16 KiB for each file of the tree, starts over with a full listing to find those.
+
+**Test.** `test_snapshot_inside_the_tree_shares_the_data_of_unchanged_files`.
+
+**Cost.** That listing, also after a large file was moved into the tree from outside.
+
+**Still open.** The copy is writable, so the quota counts it in full, and `mirror_copies_every_snapshot_in_full` still fails. Only a read-only snapshot is charged less, and `sync` could neither fill one
+file by file nor delete it. Files of one version that arrive in the same run are each sent.
