@@ -15,6 +15,6 @@ The publication checks the quota of the result.
 
 **Cost.** Kept content counts as trash, and so toward twice the quota.
 
-**Still open.** The fix fails for the quota below level 3, where the masters ignore the role of a staging file, and if the refused path has become
-a directory: `test_refused_publication_keeps_content_that_cannot_be_staged`. Keeping such content in memory [failed in a trial](refused-content-needs-the-quota-of-the-refused-path.md). With its
+**Still open.** The fix fails for the quota below level 3, where the masters ignore the role of a staging file, and beyond twice the quota.
+If the refused path has become a directory, the content is now staged below it (`RefusedContentOutlastsADirectoryAtItsPath`). The rest is `test_refused_publication_keeps_content_that_cannot_be_staged`. Keeping such content in memory [failed in a trial](refused-content-needs-the-quota-of-the-refused-path.md). With its
 permits it blocks other streams without a timeout again, and without them it breaks the client's memory bound.

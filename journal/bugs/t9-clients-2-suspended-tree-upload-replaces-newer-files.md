@@ -11,7 +11,11 @@ Symbolic links use the same code, and so also get the condition `absent_since_ve
 
 **Cost.** With `--overwrite` and an existing destination, the first transfer waits for one query for each entry. An existing file takes about 20 bytes.
 
-**Open.** A path that others create and remove again before its turn is recreated: `tree_upload_does_not_recreate_a_removed_file`.
+**Second fix.** A path that others created and removed again before its turn was recreated. The upload of a new file now also asks the trash, whose paths are exact, for a deletion since the start of the copy
+(`test_upload_does_not_recreate_a_removed_file`). That costs one more query for each new file with `--overwrite` or `--update`. Asking only after a refusal, and then repeating the upload, was built and dropped:
+the same error means that a later upload has taken over the staging file, which the repetition would take back.
+
+**Open.** A purge or a rename leaves no trash entry: `tree_upload_does_not_recreate_a_purged_file`.
 
 **Failed attempt.** Every new file got the `absent_since_version` of the first lookup of the copy. That passed the test, but the removal history has only the CRC32C of a path:
 the removal of an unrelated path, chosen to have the same CRC32C, ended an upload with status 1 and four of five files. After 65,536 removals by the team during a copy,

@@ -13,9 +13,6 @@
 namespace rackfs::s3 {
 namespace {
 
-// The limit of one copy or part in S3, which clients expect to be read within their timeout.
-constexpr uint64_t kMaxVerifiedCopyBytes = 5 * kGiB;
-
 absl::Status ReadRange(Context& context, const FileInfo& file, FileRange range,
                        absl::FunctionRef<void(const Buffer&)> visit_block) {
   RETURN_IF_ERROR(context.ReserveMemory(GetUploadDemand(range.length)));
@@ -24,6 +21,7 @@ absl::Status ReadRange(Context& context, const FileInfo& file, FileRange range,
   for (;;) {
     ASSIGN_OR_RETURN(const Buffer block, stream.ReadNext().Get());
     if (block.empty()) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckClientConnected(context));
     visit_block(block);
   }
 }
@@ -31,7 +29,7 @@ absl::Status ReadRange(Context& context, const FileInfo& file, FileRange range,
 // The masters learn of damage only from a read or a scrub, so a copy, which moves no data, could
 // replace a readable object with an unreadable one.
 absl::Status CheckReplacementIsReadable(Context& context, const FileInfo& source, FileRange range) {
-  if (range.length == 0 || range.length > kMaxVerifiedCopyBytes) return absl::OkStatus();
+  if (range.length == 0) return absl::OkStatus();
   const absl::StatusOr<FileInfo> replaced =
       context.client.GetFileInfo(context.request.object.GetPath()).Get();
   if (!replaced.ok())

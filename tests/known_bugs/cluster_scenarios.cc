@@ -162,17 +162,21 @@ class RefusedPublicationScenario : public ClusterScenario {
   }
 };
 
-TEST_F(RefusedPublicationScenario, RepetitionAfterThePathBecameADirectory) {
-  const auto writer = CreateRefusedWriter();
-  ASSERT_OK(client_.RunTask(client_.core->Remove("/team/file")));
-  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/team/file")));
-  RecordRepetition(*writer, "/team/other");
-}
-
 TEST_F(RefusedPublicationScenario, RepetitionOutsideAFullTeam) {
   const auto writer = CreateRefusedWriter();
   ASSERT_OK(client_.RunTask(client_.core->SetQuota("team", {.max_bytes = 900})));
   RecordRepetition(*writer, "/other");
+}
+
+TEST_F(ClusterScenario, ConcatenationOfUnnoticedDamage) {
+  StartCluster(1);
+  for (const auto& [disk, path] : FindReplicaFiles(0)) ASSERT_OK(disk->FlipBit(path, 10'000));
+  ASSERT_OK(client_.RunTask(client_.core->WriteFile({.path = "/file"}, Buffer::CopyFrom("old"))));
+
+  const PublishOptions target = {.path = "/file", .overwrite = true};
+  client_.RunTask(client_.core->Concatenate({{.file = "/data/file"}}, target)).IgnoreError();
+
+  RecordProperty("readable_count", client_.RunTask(client_.core->ReadFile("/file")).ok() ? 1 : 0);
 }
 
 TEST_F(ClusterScenario, WriteBesideAnUnresponsiveReader) {

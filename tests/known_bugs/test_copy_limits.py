@@ -4,18 +4,19 @@ import mmap
 import os
 import select
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from botocore.exceptions import ClientError
 
 from broken_promise import BrokenPromiseError, check_promise
 from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB
-from mirrors import Mirror
+from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
 from mounts import open_descriptor
 from s3_gateway import Gateway
-from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
+from test_concurrent_writes import NO_RENAME_FLAGS
+from test_partial_files import NO_LINKS
 from test_tree_recovery import Recovery
 from test_tree_updates import TreePair
 from test_upload_input import block_page_faults
@@ -46,7 +47,7 @@ def test_upload_waits_for_a_direct_write(shared_cluster, directory, tmp_path):
                   "put overtook the direct write")
 
 
-def test_tree_upload_does_not_recreate_a_removed_file(shared_cluster, directory, tmp_path):
+def test_tree_upload_does_not_recreate_a_purged_file(shared_cluster, directory, tmp_path):
     trees = TreePair("put", shared_cluster, directory, tmp_path)
     trees.write_source({"file": b"local"})
 
@@ -54,27 +55,10 @@ def test_tree_upload_does_not_recreate_a_removed_file(shared_cluster, directory,
         with commands.suspend_command("listxattr", 1, [],
                                       *trees.get_arguments("--overwrite")) as process:
             shared_cluster.write_file(f"{directory}/file", b"newer")
-            shared_cluster.run_command("rm", f"{directory}/file")
+            shared_cluster.run_command("rm", "--purge", f"{directory}/file")
         process.wait(COMMAND_TIMEOUT_SECONDS)
 
     check_promise(shared_cluster.list_names(directory) == [], "the removed file has returned")
-
-
-def test_large_s3_copy_of_unnoticed_damage_replaces_nothing(cluster):
-    cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
-    cluster.run_command("mkdir", "/bucket")
-    cluster.write_file("/bucket/source", CONTENT)
-    cluster.write_file("/bucket/destination", b"readable")
-    for replica_file in cluster.wait_for_sealed_replicas("/bucket/source", DAMAGED_OFFSET):
-        flip_bit(replica_file, DAMAGED_OFFSET)
-    cluster.run_command("truncate", "/bucket/source", "--size=6GiB")
-
-    with Gateway(cluster) as gateway, suppress(ClientError):
-        gateway.create_client().copy_object(Bucket="bucket", Key="destination",
-                                            CopySource="bucket/source")
-
-    check_promise(cluster.get_report("stat", "/bucket/destination")["size"] == len(b"readable"),
-                  "the copy has replaced a readable object with an unreadable one")
 
 
 # Under load, the appends can pause for the time of a whole read.
@@ -120,40 +104,70 @@ def test_sync_with_a_failed_file_keeps_the_previous_instant(shared_cluster, dire
                   "the destination has the new index without its pack")
 
 
-def test_finish_sync_needs_no_base_from_the_trash(shared_cluster, directory, add_team):
-    team_name, _ = add_team()
-    shared_cluster.run_command("team", "quota", team_name, "--bytes=5MiB")
-    mirror = Mirror(shared_cluster, directory, shared_cluster, f"/{team_name}")
-    mirror.write_source_files({"log": b"1" * (3 * MIB)})
+def test_sync_notices_a_move_inside_a_formerly_excluded_directory(shared_cluster, directory):
+    mirror = Mirror(shared_cluster, f"{directory}/source", shared_cluster, f"{directory}/mirror")
+    mirror.write_source_files({"archive/draft/file": b"only copy", "index": b"1"})
+    mirror.run_sync("--delete")
+    mirror.run_sync("--delete", "--exclude=archive")
+    mirror.change_source("rm", "-r", "./archive/draft")
+    mirror.change_destination("mv", "./archive/draft", "./archive/kept")
+    mirror.run_sync("--delete", "--exclude=archive")
+
+    changes = mirror.list_changes("--delete")
+
+    check_promise("conflict archive/kept/file" in changes, f"the plan is {changes}")
+
+
+def test_failback_passes_a_locked_file_that_the_second_site_has_changed(shared_cluster, directory):
+    mirror = Mirror(shared_cluster, f"{directory}/first", shared_cluster, f"{directory}/second")
+    failback = mirror.get_reverse_mirror()
+    mirror.write_source_files({"file": b"first"})
     mirror.run_sync()
-    mirror.change_source("mv", "./log", "./log.1")
-    mirror.write_source_files({"log": b"2" * (3 * MIB - 1)})
-    assert "log.1: quota" in mirror.get_error()
-    shared_cluster.run_command("team", "quota", team_name, "--bytes=1GiB")
+    mirror.change_source("lock", "--for=1h", "./file")
+    failback.write_source_files({"file": b"second"})
 
-    # This stands for the end of trash.lifetime.
-    shared_cluster.run_command("trash", "purge", f"/{team_name}")
+    result = shared_cluster.try_command(*failback.arguments, "--overwrite")
 
-    result = shared_cluster.try_command("finish-sync", f"/{team_name}")
     check_promise(result.returncode == 0, result.stderr.decode())
 
 
-def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp_path,
-                                                  memory_directory):
-    trees = TreePair("get", shared_cluster, directory, memory_directory)
-    trees.write_source({"file": b"stored"})
-    trees.write_destination({"extra": b"old"})
-    path = trees.local_directory / "extra"
+# On a busy machine, the writer can be too slow.
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_distant_sync_succeeds_beside_a_busy_writer(cluster, tmp_path):
+    cluster.start_nodes(*SMALL_CLUSTER_OPTIONS)
+    mirror = Mirror(cluster, "/source", cluster, "/mirror")
+    mirror.write_source_files({"scratch/file": b"1"})
+    mirror.run_sync("--exclude=scratch")
+    (tmp_path / "frames").mkdir()
+    for index in range(3000):
+        (tmp_path / "frames" / str(index)).touch()
 
-    with (path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
-          TracedCommands(shared_cluster, tmp_path / "trace") as commands):
-        mapping[:1] = b"1"
-        with commands.suspend_command("flock", 1, [],
-                                      *trees.get_arguments("--overwrite", "--delete")) as process:
-            mapping[:1] = b"2"
+    with TracedCommands(cluster, tmp_path / "trace") as commands:
+        process = commands.start_command(["sendmsg,sendto:delay_enter=500ms"], *mirror.arguments,
+                                         "--exclude=scratch", "--timeout=5s",
+                                         stderr=subprocess.PIPE)
+        deadline = time.monotonic() + 100
+        while process.poll() is None and time.monotonic() < deadline:
+            next_time = time.monotonic() + 1
+            mirror.change_source("put", "-r", tmp_path / "frames", f"./scratch/{time.time_ns()}")
+            time.sleep(max(0, next_time - time.monotonic()))
+        error = process.stderr.read() if process.poll() is not None else b""
+
+    check_promise(b"changes faster than it can be listed" not in error, error.decode())
+
+
+def test_download_without_links_keeps_a_file_that_appears_last(shared_cluster, directory,
+                                                               tmp_path):
+    shared_cluster.write_file(f"{directory}/file", b"stored")
+    path = tmp_path / "file"
+
+    with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("rename,renameat", 2, [NO_RENAME_FLAGS, NO_LINKS],
+                                      "get", "--overwrite", f"{directory}/file", path) as process:
+            path.write_bytes(b"local")
         process.wait(COMMAND_TIMEOUT_SECONDS)
 
-    check_promise(path.exists(), "get deleted a file that was written since its listing")
+    check_promise(path.read_bytes() == b"local", "get has replaced a file that it has not seen")
 
 
 def test_recovery_undoes_the_rename_of_a_rewritten_directory(add_team, tmp_path):

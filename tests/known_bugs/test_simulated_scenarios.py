@@ -40,9 +40,14 @@ def test_team_with_a_read_grant_does_not_delay_the_owner(measure_scenario, opera
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
-@pytest.mark.parametrize("trigger", ["AfterThePathBecameADirectory", "OutsideAFullTeam"])
-def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenario, trigger):
-    published_count = measure_scenario(f"Repetition{trigger}", "published_count")
+def test_library_concatenation_of_unnoticed_damage_replaces_nothing(measure_scenario):
+    readable_count = measure_scenario("ConcatenationOfUnnoticedDamage", "readable_count")
+    check_promise(readable_count == 1, "a readable file was replaced with an unreadable one")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenario):
+    published_count = measure_scenario("RepetitionOutsideAFullTeam", "published_count")
     check_promise(published_count == 1, "the repetition of PublishFile failed")
 
 

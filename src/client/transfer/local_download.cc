@@ -58,7 +58,8 @@ Future<absl::StatusOr<FileInfo>> Client::DownloadFile(FileReference file, std::s
           Client& client, const TransferOptions& transfer) {
         std::optional<ExpectedFile> replaced_file;
         if (const auto version = overwrite ? StartChangeDetection(local_path) : std::nullopt) {
-          replaced_file = {*version, /*allows_open_writers=*/true};
+          replaced_file = {*version, /*allows_open_writers=*/true,
+                           ComputeCrc32cOnTmpfs(local_path)};
         }
         return DownloadToPath(client, file, local_path, {overwrite, transfer, sync_directory},
                               replaced_file);

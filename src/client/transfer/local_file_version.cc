@@ -14,6 +14,8 @@
 #include <absl/strings/str_format.h>
 
 #include "common/clock.h"
+#include "common/constants.h"
+#include "common/crc32c.h"
 #include "common/status.h"
 
 namespace rackfs {
@@ -167,6 +169,32 @@ std::optional<LocalFileVersion> StartChangeDetection(const std::string& path) {
   if (!status.ok()) return std::nullopt;
   if (S_ISREG(status->mode)) EnableChangeDetection(path, status->version);
   return status->version;
+}
+
+std::optional<uint32_t> ComputeCrc32cOnTmpfs(const std::string& path) {
+  struct statfs file_system = {};
+  if (statfs(path.c_str(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC)
+    return std::nullopt;
+  const auto status = GetLocalFileStatus(path, /*follows_symlink=*/false);
+  if (!status.ok() || !S_ISREG(status->mode)) return std::nullopt;
+  const auto descriptor = OpenLocalFile(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  if (!descriptor.ok()) return std::nullopt;
+  const LocalFile file(descriptor->GetValue(), path);
+  const auto size = static_cast<off_t>(status->version.size);
+  uint32_t crc32c = 0;
+  // Blocks of zeros are omitted, because a read through a mapping fills a hole with them.
+  constexpr off_t kBlockBytes = 64 * kKiB;
+  for (off_t offset = 0;
+       (offset = lseek(file.GetDescriptor(), offset, SEEK_DATA)) >= 0 && offset < size;
+       offset += kBlockBytes) {
+    offset -= offset % kBlockBytes;
+    const absl::StatusOr<Buffer> block = file.ReadBytes(kBlockBytes, offset);
+    if (!block.ok()) return std::nullopt;
+    const std::string_view bytes(block->data(), block->size());
+    if (bytes.find_first_not_of('\0') == std::string_view::npos) continue;
+    crc32c = ExtendCrc32c(ExtendCrc32c(crc32c, std::to_string(offset)), bytes);
+  }
+  return crc32c;
 }
 
 bool HasOpenWriter(const std::string& path) {

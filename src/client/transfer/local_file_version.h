@@ -80,6 +80,10 @@ bool EnableChangeDetection(const std::string& path, const LocalFileVersion& vers
 // file. Does not follow a symbolic link.
 std::optional<LocalFileVersion> StartChangeDetection(const std::string& path);
 
+// On tmpfs, a store through a mapping changes no time. Returns a CRC32C of a readable regular file
+// there, and otherwise nullopt. Does not follow a symbolic link.
+std::optional<uint32_t> ComputeCrc32cOnTmpfs(const std::string& path);
+
 // True if a process has the regular file `path` open or mapped for writing. The kernel tells that
 // only on a local file system, and only to the owner of the file and to root.
 bool HasOpenWriter(const std::string& path);

@@ -56,7 +56,8 @@ absl::Status CheckFileAt(const fs::path& path, const ExpectedFile& expected,
                    GetLocalFileStatus(path, /*follows_symlink=*/false));
   const bool is_expected =
       current.version.IsSameFile(expected.version) &&
-      (S_ISDIR(current.mode) || current.version.HasSameSizeAndTime(expected.version));
+      (S_ISDIR(current.mode) || current.version.HasSameSizeAndTime(expected.version)) &&
+      (!expected.crc32c || ComputeCrc32cOnTmpfs(path) == expected.crc32c);
   return is_expected ? absl::OkStatus() : MakeChangedError(original_path);
 }
 

@@ -19,6 +19,8 @@ struct ExpectedFile {
   LocalFileVersion version;
   // Otherwise the file stays while a process has it open for writing, whose writes would be lost.
   bool allows_open_writers = false;
+  // From ComputeCrc32cOnTmpfs().
+  std::optional<uint32_t> crc32c;
 };
 
 // Returns the hidden name ".NAME.TAG" + `suffix` beside `path`. A long NAME is shortened.

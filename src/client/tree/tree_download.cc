@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "client/posix_attributes.h"
@@ -42,13 +43,13 @@ class TreeDownload final : public PlanExecutor {
       if (copy.IsDirectory() && copy.original && copy.action != TreeAction::kRefuse) {
         RETURN_IF_ERROR(SetTemporaryMode(copy));
       } else if (copy.original && copy.action != TreeAction::kSetMode && ReplacesFiles()) {
-        StartChangeDetection(GetLocalPath(copy.path));
+        WatchFile(copy.path);
       }
     }
     for (const auto* deletions : {&plan.early_deletions, &plan.late_deletions}) {
       for (const PlannedDeletion& deletion : *deletions) {
         if (deletion.is_directory) RETURN_IF_ERROR(AllowDeletionOfEntries(deletion));
-        StartChangeDetection(GetLocalPath(deletion.path));
+        WatchFile(deletion.path);
       }
     }
     return absl::OkStatus();
@@ -79,7 +80,7 @@ class TreeDownload final : public PlanExecutor {
 
   absl::Status DeleteEntry(const PlannedDeletion& deletion) override {
     const std::string path = GetLocalPath(deletion.path);
-    const ExpectedFile expected = {deletion.original.local_version, GetOptions().overwrite};
+    const ExpectedFile expected = MakeExpectedFile(deletion.path, deletion.original);
     absl::Status status = deletion.is_directory ? CheckExpectedFile(path, expected)
                                                 : DeleteExpectedFile(path, expected);
     if (status.ok() && deletion.is_directory && rmdir(path.c_str()) != 0) {
@@ -96,6 +97,18 @@ class TreeDownload final : public PlanExecutor {
                                 : SyncLocalEntry(GetLocalPath(path)));
     }
     return status;
+  }
+
+  void WatchFile(const std::string& path) {
+    StartChangeDetection(GetLocalPath(path));
+    if (const auto crc32c = ComputeCrc32cOnTmpfs(GetLocalPath(path))) checksums_[path] = *crc32c;
+  }
+
+  ExpectedFile MakeExpectedFile(const std::string& path, const OriginalEntry& original) const {
+    ExpectedFile expected = {original.local_version, GetOptions().overwrite};
+    if (const auto checksum = checksums_.find(path); checksum != checksums_.end())
+      expected.crc32c = checksum->second;
+    return expected;
   }
 
   absl::Status CreateDirectory(const PlannedCopy& copy) const {
@@ -140,7 +153,7 @@ class TreeDownload final : public PlanExecutor {
     }
     std::optional<ExpectedFile> replaced_file;
     if (current.ok() && copy.original && ReplacesFiles()) {
-      replaced_file = {copy.original->local_version, GetOptions().overwrite};
+      replaced_file = MakeExpectedFile(copy.path, *copy.original);
       RETURN_IF_ERROR(CheckExpectedFile(local_path, *replaced_file));
       replaced_file->version.identity = current->version.identity;
     }
@@ -157,6 +170,8 @@ class TreeDownload final : public PlanExecutor {
 
   // The stored files that the partial file of another download could replace.
   std::vector<const PlannedCopy*> deferred_copies_;
+  // See ExpectedFile::crc32c. Constant after PrepareDestination().
+  std::map<std::string, uint32_t> checksums_;
 };
 
 }  // namespace

@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <set>
 #include <vector>
 
+#include "client/administration.h"
+#include "client/client_loop.h"
+#include "client/namespace_version.h"
 #include "client/posix_attributes.h"
 #include "client/transfer/path_transfers.h"
 #include "client/transfer/upload.h"
+#include "client/trash_selection.h"
 #include "client/tree/dropped_properties.h"
 #include "client/tree/plan_executor.h"
 #include "common/mutex.h"
@@ -26,6 +31,15 @@ class TreeUpload final : public PlanExecutor {
  public:
   using PlanExecutor::PlanExecutor;
 
+  // Call before RunTransfer(), whose listing then follows every earlier removal.
+  absl::Status RecordStartVersion() {
+    if (!ReplacesFiles() || GetOptions().is_dry_run) return absl::OkStatus();
+    RETURN_IF_ERROR(DisableEarlyRefusals(GetClient()));
+    const absl::StatusOr<uint64_t> version = FetchNamespaceVersion(GetClient());
+    if (version.ok()) start_version_ = *version;
+    return IsRetryable(version.status()) ? version.status() : absl::OkStatus();
+  }
+
   DroppedProperties GetDroppedProperties() {
     const MutexLock lock(mutex_);
     return dropped_;
@@ -33,6 +47,8 @@ class TreeUpload final : public PlanExecutor {
 
  private:
   absl::Status PrepareDestination(const TransferPlan& plan) override {
+    for (const PlannedDeletion& deletion : plan.early_deletions)
+      early_deletion_ids_.insert(deletion.original.file_id);
     const CreateDirectoryOptions options = {.create_parents = GetOptions().create_parents,
                                             .attributes = MakeModeAttributes(plan.copies.front())};
     auto directory = GetClient().CreateDirectory(GetStoredPath(""), options).Get();
@@ -182,7 +198,28 @@ class TreeUpload final : public PlanExecutor {
     const absl::Status status = GetClient().GetFileInfo(target.path).Get().status();
     if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
     ExpectNoRemoval(status, target);
+    RETURN_IF_ERROR(CheckNoRemovalSinceStart(target.path));
     return target;
+  }
+
+  // `absent_since_version` cannot reach back that far: the masters compare only a CRC32C of each
+  // removed path, which a large tree would match by chance.
+  absl::Status CheckNoRemovalSinceStart(const std::string& path) const {
+    // The trash has no paths that are relative to an id.
+    if (!start_version_ || !path.starts_with('/')) return absl::OkStatus();
+    ClientLoop& loop = ClientLoop::FromClient(GetClient());
+    ASSIGN_OR_RETURN(const TrashSelection trash,
+                     loop.StartOperation(SelectTrashEntries(loop.GetCore(), path, 0)).Get());
+    // Earlier masters return no sequences.
+    if (trash.feature_level == 0) return absl::OkStatus();
+    for (const proto::TrashEntry& entry : trash.entries) {
+      if (entry.sequence() > *start_version_ && !early_deletion_ids_.contains(entry.trash_id())) {
+        return WithReason(absl::AbortedError(absl::StrFormat(
+                              "%s has been created and removed during the copy", entry.path())),
+                          ErrorReason::kFileChanged);
+      }
+    }
+    return absl::OkStatus();
   }
 
   absl::Status UpdateFile(uint64_t file_id, FileUpdate update) const {
@@ -211,6 +248,8 @@ class TreeUpload final : public PlanExecutor {
   // Indexed by depth. An entry waits for its parent, which it would create without a mode. Jobs
   // start in order, and the destruction of a job makes its future ready.
   std::vector<std::shared_future<void>> ancestor_jobs_;
+  std::optional<uint64_t> start_version_;
+  std::set<uint64_t> early_deletion_ids_;
   Mutex mutex_;
   std::map<std::string, uint64_t> directory_ids_ ABSL_GUARDED_BY(mutex_);
   DroppedProperties dropped_ ABSL_GUARDED_BY(mutex_);
@@ -223,6 +262,7 @@ TreeTransferResult UploadTree(Client& client, const std::string& local_directory
                               const TreeTransferOptions& options) {
   TreeUpload upload(client, PlanExecutor::Direction::kUpload, local_directory, stored_directory,
                     options);
+  if (absl::Status status = upload.RecordStartVersion(); !status.ok()) return {.status = status};
   TreeTransferResult result = upload.RunTransfer();
   result.dropped = upload.GetDroppedProperties();
   return result;

@@ -391,6 +391,12 @@ class FileStreamWriter : public StreamWriter,
     const PublishOptions unconditional_target = {
         .path = refused_path_.value_or(target.path), .overwrite = true, .create_parents = true};
     auto response = co_await SendStagingRequest(refused_path_ ? unconditional_target : target);
+    if (refused_path_ && GetReason(response.status()) == ErrorReason::kIsDirectory) {
+      // The path only selects the team that is charged. Nothing is published there.
+      PublishOptions placeholder = unconditional_target;
+      placeholder.path += "/.rackfs-refused";
+      response = co_await SendStagingRequest(std::move(placeholder));
+    }
     if (GetReason(response.status()) == ErrorReason::kFileChanged) {
       condition_status_ = response.status();
       response = co_await SendStagingRequest(unconditional_target);

@@ -180,6 +180,22 @@ TEST_F(FileStreamWriterTest, RefusedPublicationReplacesTheInitialPath) {
   ExpectContent("/file", content.GetView());
 }
 
+TEST_F(FileStreamWriterTest, RefusedContentOutlastsADirectoryAtItsPath) {
+  WriteRandomFile("/file", 10);
+  const Buffer content = GenerateData(1000);
+  const auto writer = core_.CreateFile({.path = "/file", .overwrite = true});
+  ASSERT_OK(RunTask(writer->Write(content)));
+  const auto refusal =
+      RunTask(writer->PublishFile({.path = "/file", .overwrite = true, .expected_file_id = 0}));
+  ASSERT_EQ(GetReason(refusal.status()), ErrorReason::kFileChanged);
+  ASSERT_OK(RunTask(core_.Remove("/file")));
+  ASSERT_OK(RunTask(core_.CreateDirectory("/file")));
+  world_.RunFor(2s);
+
+  ASSERT_OK(RunTask(writer->PublishFile({.path = "/other"})));
+  ExpectContent("/other", content.GetView());
+}
+
 TEST_F(FileStreamWriterTest, RepeatedPublicationNeedsOnlyTheQuotaOfItsResult) {
   ASSERT_OK(RunTask(core_.CreateTeam("team")));
   ASSERT_OK(RunTask(core_.SetQuota("team", {.max_bytes = 1500})));

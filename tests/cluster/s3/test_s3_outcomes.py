@@ -60,14 +60,16 @@ def test_upload_with_the_most_headers_can_be_completed(s3, bucket, expect_error)
     s3.complete_multipart_upload(**start_upload(s3, bucket, Metadata=metadata))
 
 
-@pytest.mark.parametrize("is_multipart", [False, True])
-def test_copy_of_unnoticed_damage_replaces_nothing(cluster, is_multipart):
+@pytest.mark.parametrize("is_multipart, is_large", [(False, False), (True, False), (False, True)])
+def test_copy_of_unnoticed_damage_replaces_nothing(cluster, is_multipart, is_large):
     cluster.start_nodes("--racks=3", "--chunkservers-per-rack=1", "--chunk-size=1MiB")
     cluster.run_command("mkdir", "/bucket")
     cluster.write_file("/bucket/source", CONTENT)
     cluster.write_file("/bucket/destination", b"readable")
     for replica_file in cluster.wait_for_sealed_replicas("/bucket/source", DAMAGED_OFFSET):
         flip_bit(replica_file, DAMAGED_OFFSET)
+    if is_large:
+        cluster.run_command("truncate", "/bucket/source", "--size=6GiB")
 
     with Gateway(cluster) as gateway:
         target = "/bucket/destination"

@@ -1,5 +1,6 @@
 """`put -r` and `get -r` with --update, --delete, --exclude and --dry-run."""
 
+import mmap
 import os
 import random
 import shutil
@@ -298,3 +299,40 @@ def test_download_deletes_a_read_only_directory(shared_cluster, directory, tmp_p
     client.run_command("get", "-r", "--delete", f"{directory}/.", tree)
 
     assert read_tree(tree) == {"kept": b"1"}
+
+
+def test_upload_does_not_recreate_a_removed_file(shared_cluster, directory, tmp_path):
+    trees = TreePair("put", shared_cluster, directory, tmp_path)
+    trees.write_source({"earlier": b"local", "file": b"local"})
+
+    def create_and_remove(name):
+        shared_cluster.write_file(f"{directory}/{name}", b"stored")
+        shared_cluster.run_command("rm", f"{directory}/{name}")
+
+    create_and_remove("earlier")
+    with TracedCommands(shared_cluster, tmp_path / "trace") as commands:
+        with commands.suspend_command("listxattr", 1, [],
+                                      *trees.get_arguments("--overwrite")) as process:
+            create_and_remove("file")
+        assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+
+    assert shared_cluster.list_names(directory) == ["earlier"]
+
+
+@pytest.mark.parametrize("name", ["extra", "file"])
+def test_download_notices_a_mapped_store_on_tmpfs(shared_cluster, directory, tmp_path,
+                                                  memory_directory, name):
+    trees = TreePair("get", shared_cluster, directory, memory_directory)
+    trees.write_source({"file": b"stored"})
+    trees.write_destination({name: b"old"})
+    path = trees.local_directory / name
+
+    with (path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping,
+          TracedCommands(shared_cluster, tmp_path / "trace") as commands):
+        mapping[:1] = b"1"
+        with commands.suspend_command("flock", 1, [],
+                                      *trees.get_arguments("--overwrite", "--delete")) as process:
+            mapping[:1] = b"2"
+        assert process.wait(COMMAND_TIMEOUT_SECONDS) == 1
+
+    assert path.read_bytes() == b"2ld"
