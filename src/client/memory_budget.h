@@ -30,6 +30,8 @@ class MemoryQueue {
   // the queue is too slow and the bytes do not continue an operation that has made progress.
   Task<absl::StatusOr<Semaphore::Permit>> AcquireBytes(uint64_t byte_count, bool is_continuation);
 
+  uint64_t GetAcquiredBytes() const { return memory_.GetAcquiredCount(); }
+
   // To be called when a holder has transferred bytes. A failed one frees its memory too, but must
   // not restart the timeout of the queue.
   void RecordProgress() { progress_time_ = runtime_.GetTime(); }

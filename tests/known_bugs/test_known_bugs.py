@@ -31,7 +31,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "status_counts_on_a_blocked_server.py",
     "stripe_with_three_lost_members_protects_no_other.py",
-    "tree_uploads_stall_another_team.py",
     "uploads_starve_repair.py",
 ]
 

@@ -57,15 +57,26 @@ std::shared_ptr<const ChunkFrame> ChunkWriter::AppendFrame(Buffer data, bool is_
   frames_.push_back(std::make_shared<ChunkFrame>(
       ChunkFrame{.data = std::move(data), .offset = length_, .may_defer_sync = may_defer_sync}));
   length_ = frames_.back()->GetEnd();
-  // A refusal comes too late to keep a frame off the link, so a credit is skipped only on evidence.
-  // Less than a full frame needs one only after a refusal, which stops a flood sooner than a queue.
-  needs_credit_ |= GetPendingBytes() >= context_.write_tuning.burst_bytes ||
-                   (GetPendingBytes() >= kFrameBytes && !context_.send_window.IsKnownUncongested());
+  needs_credit_ = needs_credit_ || ShouldRequestCredit();
   if (!std::exchange(is_sender_running_, true)) {
     context_.runtime.Spawn(RunSender(shared_from_this()));
   }
   sender_wakeup_.NotifyOne();
   return frames_.back();
+}
+
+// A refusal comes too late to keep a frame off the link, so a credit is skipped only on evidence.
+bool ChunkWriter::ShouldRequestCredit() const {
+  const uint64_t pending_bytes = GetPendingBytes();
+  const SendWindow& send_window = context_.send_window;
+  if (pending_bytes >= context_.write_tuning.burst_bytes) return true;
+  if (pending_bytes >= kFrameBytes && !send_window.IsKnownUncongested()) return true;
+  // A refusal stops a flood of short writes sooner than a queue. A client that retries refusals
+  // announces no requests, so its concurrent writes are limited like a stream. Their latency alone
+  // is no evidence, because frames without a credit overtake the others.
+  return pending_bytes > kMaxUnpacedBytes && !context_.retry_budget.MayRefuse() &&
+         !(send_window.IsKnownUncongested() && send_window.HasRecentUncongestedCredit()) &&
+         context_.memory.writes.GetAcquiredBytes() > pending_bytes + kMaxUnpacedBytes;
 }
 
 bool ChunkWriter::CanAppend(uint64_t byte_count) const {

@@ -98,6 +98,7 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   Task<> SendBurst();
   uint64_t GetBurstBytes(uint64_t offset) const;
   uint64_t GetMaxWindowBytes() const;
+  bool ShouldRequestCredit() const;
   CreditRequest RequestCredit(uint64_t offset);
   // Requests the credit that follows a burst which is about to be sent, if that saves time.
   void PrefetchCredit(uint64_t burst_end);

@@ -44,7 +44,9 @@ void SendWindow::RecordLatency(uint64_t bytes_in_flight, Duration latency) {
 }
 
 void SendWindow::RecordCredit(bool is_congested, bool has_slow_syncs) {
-  if (is_congested) congested_until_ = runtime_.GetTime() + kCongestionLifetime;
+  const TimePoint expiry = runtime_.GetTime() + kCongestionLifetime;
+  if (is_congested) congested_until_ = expiry;
+  credit_expiry_ = expiry;
   has_slow_syncs_ = has_slow_syncs;
 }
 

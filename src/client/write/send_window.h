@@ -43,6 +43,9 @@ class SendWindow {
   // Records the flags of an AcquireCreditResponse.
   void RecordCredit(bool is_congested, bool has_slow_syncs);
   bool HasRecentCongestion() const { return runtime_.GetTime() < congested_until_; }
+  bool HasRecentUncongestedCredit() const {
+    return runtime_.GetTime() < credit_expiry_ && !HasRecentCongestion();
+  }
   bool HasSlowSyncs() const { return has_slow_syncs_; }
 
   // As in the last WriteChunkResponse, or zero.
@@ -62,6 +65,7 @@ class SendWindow {
   TimePoint progress_time_ = TimePoint::min();
   TimePoint uncongested_until_ = TimePoint::min();
   TimePoint congested_until_ = TimePoint::min();
+  TimePoint credit_expiry_ = TimePoint::min();
   bool has_slow_syncs_ = false;
 };
 

@@ -60,5 +60,46 @@ TEST_F(SmallFileWriterTest, EachFileIsCreatedOnceDespiteARackFailure) {
   ExpectAllFiles();
 }
 
+class SmallFileCrowdTest : public ClientCoreTest {
+ protected:
+  static SimulatedClusterOptions MakeSlowLinks() {
+    SimulatedClusterOptions options = MakeOptions(256 * kMiB);
+    options.rack_count = 3;
+    options.chunkservers_per_rack = 1;
+    options.use_encryption = false;
+    options.bandwidth.host_bandwidth = 12'500'000;
+    return options;
+  }
+
+  SmallFileCrowdTest() : ClientCoreTest(MakeSlowLinks()) {}
+};
+
+// Without credits, the small write takes 1.7 s, and over 10 s on real links, which drop packets.
+TEST_F(SmallFileCrowdTest, ClientsThatRetryRefusalsDoNotStallASmallWrite) {
+  const Buffer data = GenerateData(60'000);
+  std::vector<std::pair<ClientNode, Promise<absl::StatusOr<FileInfo>>>> uploads;
+  std::vector<ClientNode> clients;
+  for (int index = 0; index < 32; ++index) {
+    const ClientNode& client =
+        clients.emplace_back(cluster_.StartClient(absl::StrCat("client", index)));
+    ASSERT_OK(client.RunTask(client.core->DisableEarlyRefusals()));
+  }
+  for (const ClientNode& client : clients) {
+    for (int count = 0; count < 64; ++count) {
+      uploads.emplace_back(
+          client,
+          StartTask(client.process->GetRuntime(),
+                    client.core->WriteFile({.path = absl::StrCat("/file", uploads.size())}, data)));
+    }
+  }
+  world_.RunFor(1s);
+  for (int index = 0; index < 5; ++index) {
+    const TimePoint start_time = world_.GetTime();
+    WriteRandomFile(absl::StrCat("/small", index), 4 * kKiB);
+    EXPECT_LT(GetSecondsSince(start_time), 1);
+  }
+  for (const auto& [client, upload] : uploads) EXPECT_OK(*client.RunTask(upload.TakeValue()));
+}
+
 }  // namespace
 }  // namespace rackfs
