@@ -38,6 +38,7 @@ current product.
 - [Elections adopt a whole log, and a restart is an election](paxos-restart-rule.md)
 - [Four masters in four racks, six in three, and three wait](master-group-sizes.md)
 - [`recover` asks the chunkservers about an uncommitted suffix](uncommitted-suffix.md)
+- [Repairing chunks that the state does not list](retained-chunks.md)
 - [One check decides every replica deletion](deletion-check.md)
 - [A server quorum confirms started masters](server-quorum.md)
 - [No service below feature level 3](serving-only-level-3.md)

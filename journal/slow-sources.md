@@ -72,4 +72,5 @@ Moving reads between busy servers makes it worse. A shorter read-ahead is the on
 ## Not solved: the rate of a rebuild
 
 A rebuild paces every piece as if it were decoded, so one damaged block takes 13.7 times as long as a copy (**simulated**, `rebuild_copies_intact_blocks_at_the_full_rate`).
-The chunkserver cannot simply go faster, because the leader reserves only a k-th of the rate on each source. No fix was tried.
+The chunkserver cannot simply go faster, because the leader reserves only a k-th of the rate on each source, and on the destination's disk.
+Reserving the whole rate there would slow the rebuild of a replica that is damaged throughout, and the leader does not know how many blocks are intact. No fix was built.

@@ -36,7 +36,7 @@ it waits only for a healthy cluster, and no report counts these chunks.
 
 The prototype was not merged. It read one page of each disk, held all those replicas in the leader's memory, repeated the listing in every pass and took any failed probe for the end
 of a replica. A complete fix also has to count these chunks in `status` and `wait-healthy`, discard interrupted copies, and replace the shorter replica that ordinary repair may have put on
-the destination first.
+the destination first. [A second attempt](../retained-chunks.md) worked, but tripled cold data.
 
 **Cost.** The digest of a disk with a longer replica differs from the masters', so its periodic audit lists the disk.
 

@@ -70,6 +70,8 @@ def wait_for_deletion(cluster, chunk_ids, timeout_seconds=10):
 
 
 def check_content(cluster, path, expected_content):
+    # Replicas that have moved since the restored state are found only after the acceptance.
+    cluster.try_command("wait-healthy", "--for=2s", "--timeout=10s")
     result = cluster.try_command("cat", path, "--timeout=5s")
     check_promise(result.stdout == expected_content, f"{path} is lost: {result.stderr.decode()}")
 

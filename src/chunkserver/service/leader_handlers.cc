@@ -9,7 +9,6 @@
 #include "chunkserver/parity/stripe_computation.h"
 #include "chunkserver/repair/repair_job_table.h"
 #include "chunkserver/repair/replica_assembler.h"
-#include "chunkserver/replica/replica_reader.h"
 #include "chunkserver/replica/replica_inspector.h"
 #include "chunkserver/replica/replica_sealer.h"
 #include "common/error_proto.h"
@@ -177,15 +176,6 @@ Reply<proto::ListReplicasResponse> ListReplicas(ServerContext& server, RequestCo
   Message reply{disk->store.ListReplicas(header.start_after_chunk_id(), limit)};
   for (const ChunkId chunk_id : disk->interrupted_copies.ListChunkIds()) {
     reply.header.add_interrupted_chunk_ids(chunk_id);
-  }
-  if (header.described_chunk_id() != 0) {
-    CO_ASSIGN_OR_RETURN(const auto replica,
-                        co_await disk->store.GetReplica(header.described_chunk_id()));
-    CO_ASSIGN_OR_RETURN(const uint32_t crc32c,
-                        co_await CombineStoredChecksums(*replica, 0, replica->length));
-    reply.header.mutable_description()->set_chunk_id(replica->chunk_id);
-    reply.header.mutable_description()->set_length(replica->length);
-    reply.header.mutable_description()->set_crc32c(crc32c);
   }
   reply.header.set_boot_id(server.boot_id);
   co_return reply;

@@ -7,7 +7,6 @@
 
 #include "master/control/liveness/unreachable_disks.h"
 #include "master/control/placement/open_chunk_spreader.h"
-#include "master/control/repair/retained_chunk_repairer.h"
 #include "master/control/status_report.h"
 
 namespace rackfs {
@@ -223,7 +222,6 @@ Task<> LeaderTerm::Run() {
   context_.Spawn(safety_census_.CountContinuously());
   context_.Spawn(stripe_spreads_.Run());
   context_.Spawn(SpreadOpenChunks(context_));
-  context_.Spawn(RepairRetainedChunks(context_, budget_, rate_queue_));
   is_ready_ = true;
   while (context_.IsActive()) {
     const bool is_encoding =
