@@ -160,13 +160,17 @@ class HistoryReader {
         .departure_sequence = location.deletion_sequence,
         .is_directory = file.is_directory(),
         .is_original = is_original,
+        .is_inferred = is_original && !IsUnchanged(file),
         .is_recovered = file.recovery_time_unix_ms() == recovery_time_unix_ms_ &&
                         !file.is_changed_by_no_purge_key(),
         .is_changed_by_no_purge_key = file.is_changed_by_no_purge_key()};
     const proto::LinkHistory& link_history = file.link_history();
     const int first_index = FindFirstPeriod(link_history);
+    // The owner has selected this version, so it counts as the newest.
+    const bool is_undeleted = !is_original && !link_history.periods().empty() &&
+                              link_history.periods().rbegin()->recovery_time_unix_ms() == 0;
     if (!version.is_recovered && !link_history.periods().empty()) {
-      version.was_in_trash = !is_original && first_index > 0;
+      version.was_in_trash = !is_original && !is_undeleted && first_index > 0;
       if (!is_original && first_index == 0 && link_history.is_truncated())
         truncated_path_ = version.path;
     }
@@ -174,7 +178,7 @@ class HistoryReader {
         first_index < link_history.periods_size()) {
       const Period& period = link_history.periods(first_index);
       version.change_time_unix_ms = period.arrival_time_unix_ns() / kNanosecondsPerMs;
-      version.departure_sequence = period.deletion_sequence();
+      if (!is_undeleted) version.departure_sequence = period.deletion_sequence();
       version.is_changed_by_no_purge_key = period.is_changed_by_no_purge_key();
       // A recovery that has moved the file may have left no trash entry.
       location.is_affected |=
@@ -305,12 +309,21 @@ class HistoryReader {
   }
 
   void UndoRenames(bool includes_live_entries) {
-    for (EntryVersion& version : history_.versions) {
-      if (version.IsLive() && !includes_live_entries) continue;
-      const Departure departure = FindFirstDeparture(version);
-      PathOrigin origin = FindOrigin(departure.path, departure.sequence);
-      version.has_renamed_ancestor = origin.path != version.path;
-      if (version.is_original) MoveToOrigin(version, std::move(origin));
+    std::set<std::string> unchanged_paths;
+    for (const bool is_inferred : {false, true}) {
+      for (EntryVersion& version : history_.versions) {
+        if (version.is_inferred != is_inferred || (version.IsLive() && !includes_live_entries))
+          continue;
+        const Departure departure = FindFirstDeparture(version);
+        PathOrigin origin = FindOrigin(departure.path, departure.sequence);
+        version.has_renamed_ancestor = origin.path != version.path;
+        // A recovery or a rename may have brought originals into a later directory.
+        if (is_inferred && version.has_renamed_ancestor)
+          version.is_original = HasPathBelow(unchanged_paths, origin.path);
+        if (!version.is_original) continue;
+        MoveToOrigin(version, std::move(origin));
+        if (!is_inferred) unchanged_paths.insert(version.path);
+      }
     }
     // A later file returns with the directory in which it was during the rename.
     const std::set<uint64_t> undone_sequences = FindUndoneRenames();

@@ -28,7 +28,7 @@ struct EntryVersion {
   // For a restored file, this and `is_changed_by_no_purge_key` are as of its first deletion since
   // the recovery time.
   int64_t change_time_unix_ms = 0;
-  // The time to which a recovery has restored it, or zero.
+  // The time to which a recovery has restored it, if positive.
   int64_t recovery_time_unix_ms = 0;
   // The trash entry that contains it, or that its removal would create.
   uint64_t trash_id = 0;
@@ -38,6 +38,8 @@ struct EntryVersion {
   bool is_directory = false;
   // It has not changed since the recovery time. For a directory, such an entry below it suffices.
   bool is_original = false;
+  // An original directory that has changed, and counts as one only by the entries below it.
+  bool is_inferred = false;
   // It was in a renamed directory, even if that rename is not undone.
   bool has_renamed_ancestor = false;
   // A rename has brought it into the recovered tree, and `path` is the one that it has there.

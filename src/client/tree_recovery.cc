@@ -109,7 +109,7 @@ class TreeRecovery {
       const auto recovered = deletion_sequences.find(file.path);
       file.is_recovered |= recovered != deletion_sequences.end() && !file.is_directory &&
                            file.deletion_sequence > recovered->second &&
-                           !file.is_changed_by_no_purge_key && file.recovery_time_unix_ms == 0;
+                           !file.is_changed_by_no_purge_key && file.recovery_time_unix_ms <= 0;
     }
   }
 

@@ -35,6 +35,23 @@ absl::StatusOr<EncodedAttributes> MergeAttributes(const Tables& tables,
   return EncodeAttributes(tables, request.attributes(), current, removed_keys);
 }
 
+// Completes the result of ExtendLinkHistory() for the file in `slot`, which has just been restored.
+// `recovery_time_unix_ms` is zero for a plain undeletion.
+void StoreLinkHistory(Tables& tables, FileTree& tree, InodeSlot slot, proto::LinkHistory history,
+                      int64_t recovery_time_unix_ms) {
+  Inode& inode = tables.inodes.GetMutable(slot);
+  proto::LinkHistory::Period& period = *history.mutable_periods()->rbegin();
+  if (period.path() == GetInodePath(tables, slot)) period.clear_path();
+  period.set_recovery_time_unix_ms(recovery_time_unix_ms);
+  period.set_restoration_sequence(inode.link_sequence);
+  if (recovery_time_unix_ms != 0) {
+    inode.SetField(&RareInodeFields::recovery_time_unix_ms, recovery_time_unix_ms);
+  } else if (inode.extras.GetFields().recovery_time_unix_ms == 0) {
+    inode.SetField(&RareInodeFields::recovery_time_unix_ms, -1);
+  }
+  tree.SetLinkHistory(slot, std::make_shared<std::string>(history.SerializeAsString()));
+}
+
 }  // namespace
 
 absl::Status Mutation::OpenOrCreateFile(const proto::OpenOrCreateFile& request) {
@@ -230,8 +247,16 @@ absl::Status Mutation::Undelete(const proto::Undelete& request) {
         entry.renamed_path == entry.path ? "a change of its attributes or storage class"
                                          : "its rename by a --no-purge key"));
   }
-  return RestoreInode(slot, entry.team_id,
-                      request.destination().empty() ? entry.path : request.destination());
+  const bool has_history =
+      tables_.cluster.HasFeatureLevel(kFeatureLevel5) && !tables_.inodes[slot].IsDirectory();
+  proto::LinkHistory history;
+  if (has_history) history = ExtendLinkHistory(tables_.inodes, slot);
+  RETURN_IF_ERROR(RestoreInode(slot, entry.team_id,
+                               request.destination().empty() ? entry.path : request.destination()));
+  // Another destination counts as a rename, which no recovery undoes.
+  if (has_history && GetInodePath(tables_, slot) == entry.path)
+    StoreLinkHistory(tables_, tree_, slot, std::move(history), /*recovery_time_unix_ms=*/0);
+  return absl::OkStatus();
 }
 
 absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
@@ -249,13 +274,8 @@ absl::Status Mutation::RecoverEntry(const proto::Undelete& request) {
   }
   proto::LinkHistory history = ExtendLinkHistory(tables_.inodes, source.slot);
   RETURN_IF_ERROR(RestoreInode(source.slot, source.team_id, request.destination()));
-  proto::LinkHistory::Period& period = *history.mutable_periods()->rbegin();
-  if (period.path() == GetInodePath(tables_, source.slot)) period.clear_path();
-  period.set_recovery_time_unix_ms(request.recovery_time_unix_ms());
-  period.set_restoration_sequence(tables_.inodes[source.slot].link_sequence);
-  tables_.inodes.GetMutable(source.slot)
-      .SetField(&RareInodeFields::recovery_time_unix_ms, request.recovery_time_unix_ms());
-  tree_.SetLinkHistory(source.slot, std::make_shared<std::string>(history.SerializeAsString()));
+  StoreLinkHistory(tables_, tree_, source.slot, std::move(history),
+                   request.recovery_time_unix_ms());
   return absl::OkStatus();
 }
 

@@ -496,6 +496,35 @@ def test_plain_undeletion_keeps_the_records_of_a_directory(recovery):
     assert recovery.read_files() == originals
 
 
+def test_recovery_follows_a_plain_undeletion(recovery):
+    recovery.write_files(recovery.owner, {"data/file": b"original"})
+    recovery.record_start_time()
+    recovery.write_files(recovery.owner, {"data/later": b"owner"})
+    recovery.run_change(recovery.key, "mv", "./data", "./hidden")
+    recovery.write_files(recovery.key, {"hidden/later": b"garbage"})
+    for name in "file", "later":
+        recovery.run_change(recovery.key, "rm", f"./hidden/{name}")
+    recovery.run_change(recovery.owner, "undelete", "-r", "./")
+
+    recovery.run_recovery()
+
+    assert {"data/file": b"original", "data/later": b"owner"}.items() <= (
+        recovery.read_files().items())
+
+
+def test_repetition_undoes_no_rename_of_a_later_directory(recovery):
+    recovery.write_files(recovery.owner, {"current/old": b"old"})
+    recovery.record_start_time()
+    recovery.run_change(recovery.key, "rm", "-r", "./current")
+    recovery.write_files(recovery.owner, {"next/new": b"new"})
+    recovery.run_change(recovery.key, "mv", "./next", "./current")
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_tree() == {"current": None, "current/old": b"old",
+                                        "current/new": b"new"}
+
+
 def test_time_before_the_recorded_recoveries_is_refused(recovery):
     recovery.write_files(recovery.owner, {"file": b"original"})
     recovery.record_start_time()
