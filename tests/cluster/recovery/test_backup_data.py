@@ -73,8 +73,8 @@ def compact_file(cluster):
     wait_until(lambda: get_chunk_ids(cluster, "/file").isdisjoint(chunk_ids))
 
 
-def back_up_a_growing_chunk(cluster):
-    """Creates the backups older and later, in which /first has 1 and 2 MiB."""
+def write_file_around_a_backup(cluster):
+    """Returns True if /first has one chunk. A writer leaves its chunk if a server stalls."""
     cluster.write_file("/first", b"")
     with cluster.start_command("write", "--non-atomic", "-", "/first", "--offset=0",
                                stdin=subprocess.PIPE) as appender:
@@ -86,6 +86,17 @@ def back_up_a_growing_chunk(cluster):
         append_part(MIB)
         create_backup(cluster, "older")
         append_part(2 * MIB)
+    if len(get_chunk_ids(cluster, "/first")) == 1:
+        return True
+    cluster.run_command("rm", "--purge", "/first")
+    wait_until(lambda: not cluster.audit_disks())
+    return False
+
+
+def back_up_a_growing_chunk(cluster):
+    """Creates the backups older and later, in which the one chunk of /first has 1 and 2 MiB."""
+    wait_until(lambda: write_file_around_a_backup(cluster), timeout_seconds=120)
+    wait_until(lambda: len(cluster.audit_disks()) == 3)
     create_backup(cluster, "later")
 
 
