@@ -99,6 +99,28 @@ TEST_F(PopularFileTest, ReadersSurviveSilentCacheServersAndALostReplica) {
             4);
 }
 
+TEST_F(PopularFileTest, ReadTriesOnlyOneCacheServerOfASilentRack) {
+  constexpr int kScheduleCount = 4;
+  options_.rack_count = 3;
+  options_.chunkservers_per_rack = 12;
+  double total_seconds = 0;
+  for (int count = 0; count < kScheduleCount; ++count, ++seed_) {
+    log_.reset();
+    StartCluster(30);
+    ReaderCrowd crowd(*cluster_, 40, "/data/file", content_);
+    GetWorld().RunFor(1s);
+    // The silence of a replica would add to the wait.
+    for (ServerNode* node : SelectServersWithoutReplica()) {
+      if (node->GetName().starts_with("chunkserver0-")) node->host->CutPower();
+    }
+    const ReaderCrowd::Outcome outcome = crowd.WaitForReaders();
+    EXPECT_OK(outcome.status);
+    total_seconds += ToSeconds(outcome.max_wait);
+  }
+  // The mean is 2 s, and 4.3 s if a read tries further servers of that rack.
+  EXPECT_LT(total_seconds / kScheduleCount, 3.2);
+}
+
 TEST_F(PopularFileTest, ReadersFallBackToTheReplicasIfAllOtherServersAreSilent) {
   StartCluster(16);
   MeasureCrowd(20, [&] {

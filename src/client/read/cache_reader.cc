@@ -72,17 +72,24 @@ Task<absl::StatusOr<VerifiedRange>> CacheReader::ReadPrefix(Read read) {
   const TimePoint start_time = runtime_.GetTime();
   absl::StatusOr<VerifiedRange> range = absl::UnavailableError("no cache server is available");
   bool has_left_server = false;
+  std::optional<uint32_t> failed_rack_index;
   for (int attempt = 0; attempt < kMaxAttemptCount && !response->addresses().empty(); ++attempt) {
     const uint64_t copy_count = uint64_t{1} << attempt;
     const uint64_t copy_index = copy_count - 1 + runtime_.GetRandomBelow(copy_count);
-    const Address& address = response->addresses(
-        static_cast<int>((segment_index + copy_index * kCopyStride) % response->addresses_size()));
+    const auto index =
+        static_cast<int>((segment_index + copy_index * kCopyStride) % response->addresses_size());
+    const Address& address = response->addresses(index);
+    std::optional<uint32_t> rack_index;
+    if (index < response->rack_indexes_size()) rack_index = response->rack_indexes(index);
+    // The other servers of a silent rack would each take another second to leave.
+    if (rack_index && rack_index == failed_rack_index) continue;
     const auto avoidance = avoided_servers_.find(address);
     if (avoidance != avoided_servers_.end() && runtime_.GetTime() < avoidance->second) continue;
     if (source_monitor_.IsSlow(FetchSource::FromRelay(address))) continue;
     request.set_accepts_redirect(attempt + 1 < kMaxAttemptCount);
     request.set_is_first_copy(attempt == 0);
     range = co_await ReadFromServer(read, address, request);
+    if (!IsRedirect(range.status())) failed_rack_index = rack_index;
     // If two cache servers are slow, the cause is probably a replica, which the caller can leave.
     if (IsSlowSourceError(range.status()) && !std::exchange(has_left_server, true)) continue;
     // The replicas could not take the share of a failed cache server, so the next copy does.

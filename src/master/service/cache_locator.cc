@@ -13,7 +13,7 @@ namespace {
 // A reader has a connection to each.
 constexpr size_t kMaxServerCount = 64;
 // Fewer servers would add too little to the links of the replicas.
-constexpr int kMinServerCount = 3 * kReplicaCount;
+constexpr size_t kMinServerCount = 3 * kReplicaCount;
 
 }  // namespace
 
@@ -68,8 +68,11 @@ void CacheLocator::AddServers(FileId file_id, proto::LocateCacheServersResponse&
       candidates_by_round.emplace(counts_by_rack[server.rack_index]++, &server);
     }
   }
-  for (const auto& [round, server] : candidates_by_round) response.add_addresses(server->address);
-  if (response.addresses_size() < kMinServerCount) response.clear_addresses();
+  if (candidates_by_round.size() < kMinServerCount) return;
+  for (const auto& [round, server] : candidates_by_round) {
+    response.add_addresses(server->address);
+    response.add_rack_indexes(server->rack_index);
+  }
 }
 
 }  // namespace rackfs
