@@ -49,7 +49,7 @@ All figures are **simulated**, from `SlowSourceTest`, and are the seconds that t
 
 A plain read that is already receiving leaves a slow link after 0.6 to 0.9 s instead of 0.5 s, but then moves all its pieces at once. A fetch that is late for 0.3 s causes about one probe a second.
 A client whose own link is the limit repeats about one piece a minute, which for cold data is decoded.
-Full links that carry less than an eighth of `network.host_bandwidth` never count as busy. With 50 Mbit/s and the default of 1 Gbit/s, eight readers of one cold file decoded 24% of it, and got about 40% of their earlier rate.
+Full links that carry less than an eighth of `network.host_bandwidth` never count as busy, but [cold reads stay on them](bugs/cold-readers-decode-on-full-links.md).
 
 ## Not solved: full links beside a silent rack
 
@@ -67,7 +67,7 @@ Longest waits, in schedules that differ between the rows:
 | 90%, and one read a second leaves a busy replica after 1.5 s | 20 | 3 | 7.7 s |
 | That, and also a busy cache server | 30 | 16 | 12.6 s |
 
-Moving reads between busy servers makes it worse. A shorter read-ahead is the one to pursue; its cost for distant and spinning disks was not measured.
+Moving reads between busy servers makes it worse. [Later traces](bugs/readers-try-a-silent-rack-repeatedly.md) found a second cause, and no gain from a shorter read-ahead.
 
 ## Not solved: the rate of a rebuild
 

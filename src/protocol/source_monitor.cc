@@ -128,7 +128,12 @@ bool SourceMonitor::ShouldLeave(const FetchSource& source, Alternative alternati
     return true;
   }
   if (!source.IsRelay()) on_late_disk_(source.disk_id);
-  const double rate = EstimateRate(state);
+  double rate = EstimateRate(state);
+  // A full link is not slow just because many readers share it, whatever its configured bandwidth.
+  // The upper bound keeps their traffic from hiding a faulty path.
+  if (alternative.needs_decoding) {
+    rate = std::clamp(state.backlogged_send_rate, rate, kBusyRateDivisor * rate);
+  }
   const std::optional<double> measured_rate = ComputeReferenceRate(state);
   const double reference_rate = measured_rate.value_or(alternative.expected_bytes_per_second);
   if (kSlowRateDivisor * rate < reference_rate) {
@@ -243,6 +248,8 @@ Task<> SourceMonitor::ProbeLoad(FetchSource source, Source& state) {
                          {.deadline = runtime_.GetTime() + kProbeTimeout, .lane = probe_lane_});
   state.is_probe_pending = false;
   state.probe_end_time = runtime_.GetTime();
+  state.backlogged_send_rate =
+      reply.ok() ? static_cast<double>(reply->header.backlogged_send_rate()) : 0;
   if (reply.ok() ? reply->header.is_busy()
                  : GetReason(reply.status()) == ErrorReason::kOverloaded) {
     MarkBusy(state, state.probe_end_time - state.probe_time);

@@ -58,6 +58,8 @@ struct Alternative {
   uint64_t expected_bytes_per_second = 0;
   // The other source costs no more than this one, so it may even replace a busy one.
   bool has_equal_cost = false;
+  // The other source is a decoder, which loads several links for each byte.
+  bool needs_decoding = false;
 };
 
 // The error of a fetch that was left. Its code is Unavailable.
@@ -159,6 +161,8 @@ class SourceMonitor {
     bool is_probe_pending = false;
     TimePoint probe_time = TimePoint::min();
     TimePoint probe_end_time = TimePoint::min();
+    // As in the reply to the latest probe.
+    double backlogged_send_rate = 0;
     // The latest report of a high load.
     TimePoint busy_time = TimePoint::min();
     // Also covers the wait for a first answer.

@@ -248,6 +248,24 @@ TEST_F(BusySourceTest, ReadersOfAFullLinkDecodeNothing) {
   EXPECT_EQ(GetDecodedBytes(), initial_bytes);
 }
 
+TEST_F(BusySourceTest, ReadersOfLinksFarBelowTheConfiguredBandwidthDecodeLittle) {
+  constexpr size_t kReaderCount = 8;
+  options_.chunkserver.cache_bytes = 0;
+  StartColdCluster();
+  for (ServerNode* node : SelectNodes()) {
+    NetworkInterface& interface = node->host->GetInterface();
+    interface.egress.bytes_per_second = interface.ingress.bytes_per_second =
+        options_.bandwidth.host_bandwidth / 20;
+  }
+  const double initial_bytes = GetDecodedBytes();
+  MeasureRead(kReaderCount);
+  const double decoded_fraction =
+      (GetDecodedBytes() - initial_bytes) / static_cast<double>(kReaderCount * content_.size());
+  RecordProperty("decoded_fraction", absl::StrCat(decoded_fraction));
+  // Each reader still decodes a piece a minute as a trial.
+  EXPECT_LT(decoded_fraction, 0.06);
+}
+
 TEST_F(BusySourceTest, ReadersOfAFullDiskDecodeNothing) {
   options_.chunkserver.cache_bytes = 0;
   options_.bandwidth.disk_bandwidth = 20'000'000;

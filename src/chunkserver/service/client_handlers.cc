@@ -180,6 +180,7 @@ Task<absl::StatusOr<Message<proto::ProbeLinkResponse>>> ProbeLink(
   Message<proto::ProbeLinkResponse> reply;
   if (request.header.reports_load()) {
     reply.header.set_is_busy(IsSourceBusy(server, request.header.disk_id()));
+    reply.header.set_backlogged_send_rate(server.link_load_monitor.GetBackloggedRate());
     co_return reply;
   }
   CO_RETURN_IF_ERROR(co_await server.client_traffic_limiter.WaitForQueuedSlices(context.team_id));

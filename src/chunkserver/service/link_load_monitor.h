@@ -35,6 +35,9 @@ class LinkLoadMonitor {
   // `bandwidth` was sent.
   bool IsSendingSlowly(uint64_t bandwidth) const;
 
+  // Returns the bytes per second that were sent between two such samples, or zero.
+  uint64_t GetBackloggedRate() const { return static_cast<uint64_t>(backlogged_rate_.value_or(0)); }
+
  private:
   struct SampledStream {
     std::weak_ptr<const Stream> stream;

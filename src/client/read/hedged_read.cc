@@ -95,7 +95,8 @@ class HedgedRead {
            monitor.ShouldLeave(
                GetFetchSource(*read_.extent, index),
                {.kind = Alternative::Kind::kOtherSource,
-                .has_equal_cost = !read_.can_decode && read_.extent->decoder_count() == 0});
+                .has_equal_cost = !read_.can_decode && read_.extent->decoder_count() == 0,
+                .needs_decoding = read_.can_decode});
   }
 
   // A read whose connection is busy receiving may be limited by the link of this client, where a
