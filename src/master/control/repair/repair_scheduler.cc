@@ -244,15 +244,18 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
   if (best.group != nullptr && best.group->request->priority < priority) return;
 
   ResourceList resources = budget_.ListOutgoingResources(source);
-  if (priority <= RepairPriority::kRepair) {
-    budget_.GetRepairDemand().RecordCopy(resources, GetRateFraction(priority));
-  }
+  // A copy without a destination has no demand: it may wait for the space that other work frees.
+  bool is_demand_unrecorded = priority <= RepairPriority::kRepair;
+  const auto record_demand = [&] {
+    if (std::exchange(is_demand_unrecorded, false))
+      budget_.GetRepairDemand().RecordCopy(resources, GetRateFraction(priority));
+  };
   const double min_rate =
       GetMinCapacity(resources) * GetRateFraction(priority) * GetMinRateFraction();
   if (priority == RepairPriority::kTrim) resources.resize(1);
   const uint64_t available_rate =
       budget_.GetPlannedRates().GetAvailableRate(resources, GetRateFraction(priority));
-  if (static_cast<double>(available_rate) < min_rate) return;
+  if (static_cast<double>(available_rate) < min_rate) return record_demand();
 
   auto entry = groups.lower_bound({priority, group_cursors_[source]});
   const RepairGroup* first_examined_group = nullptr;
@@ -265,7 +268,10 @@ void RepairScheduler::ConsiderSource(DiskIndex source, std::vector<RepairGroup*>
 
     if (!RefreshDestinations(group)) {
       blocked_groups.push_back(&group);
-    } else if (priority == RepairPriority::kTrim) {
+      continue;
+    }
+    record_demand();
+    if (priority == RepairPriority::kTrim) {
       ConsiderTask({&group, source}, best);
     } else if (IsUsableSource(catalog_, *group.request, source)) {
       ConsiderCopies(group, source, best);

@@ -56,6 +56,19 @@ TEST_F(RepairSchedulerTest, ServesTheLastReplicaFirstAndTheNextChunkOnCompletion
   EXPECT_GE(tasks[0].destination, 2);
 }
 
+TEST_F(RepairSchedulerTest, RepairWithoutADestinationDemandsNothing) {
+  for (DiskIndex disk = 0; disk < catalog_.GetDiskCount(); ++disk) {
+    DiskView view = catalog_.GetDisk(disk);
+    view.is_full = true;
+    catalog_.PutDisk(disk, view);
+  }
+  queue_.PutChunk(1, kChunkBytes, {.sources = {0}, .kept_disks = {0, 1}});
+
+  ASSERT_THAT(RunPass(), IsEmpty());
+
+  EXPECT_FALSE(budget_.GetRepairDemand().IsAnyExhausted(budget_.ListOutgoingResources(0)));
+}
+
 TEST_F(RepairSchedulerTest, DemandsTheSourceAndTheBusyDestinationsOfAWaitingRepair) {
   const RepairDemand& demand = budget_.GetRepairDemand();
   const ResourceList encoder = budget_.ListIncomingResources(2);
