@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "protocol/master_methods.h"
 #include "simulation/repair/cold_fixture.h"
 
 namespace rackfs {
@@ -42,6 +43,36 @@ TEST_F(RecoveryScenario, RepairOfThreeRacksInAClusterThatIsThreeQuartersFull) {
     CutPower(SelectNodes(name));
   GetWorld().RunFor(3min);
   RecordProperty("writable_rack_count", absl::StrCat(FetchStatus().writable_racks()));
+}
+
+// Raises `max_wait` to the time until the answer, which may be a refusal. Reference parameters must
+// outlive the call.
+Task<> OpenSession(Runtime& runtime, RpcClient& rpc_client, Address address, Duration& max_wait) {
+  proto::MutationRequest request;
+  request.mutable_open_session();
+  const TimePoint start_time = runtime.GetTime();
+  (co_await rpc_client.Call(kMutateMethod, address, request, {.deadline = start_time + 60s}))
+      .IgnoreError();
+  max_wait = std::max(max_wait, runtime.GetTime() - start_time);
+}
+
+// The simulation has no CPU time, so the disks of the masters limit their capacity instead.
+TEST_F(RecoveryScenario, ManyClientsAboveTheCapacityOfTheMasters) {
+  options_.use_encryption = false;
+  StartCluster(1);
+  for (const ServerNode* master : SelectNodes("master"))
+    master->disks.front()->GetConditions().bytes_per_second = 100'000;
+  const Address address = SimulatedCluster::GetAddress(*cluster_->FindLeader());
+  Runtime& runtime = client_.process->GetRuntime();
+  Duration max_wait{};
+  for (int count = 0; count < 8192; ++count) {
+    auto& rpc_client =
+        client_.process->CreateComponent<RpcClient>(runtime, cluster_->GetServerClientOptions());
+    runtime.Spawn(OpenSession(runtime, rpc_client, address, max_wait));
+    GetWorld().RunFor(250us);
+  }
+  GetWorld().RunFor(61s);
+  RecordProperty("max_wait_seconds", absl::StrCat(ToSeconds(max_wait)));
 }
 
 TEST_F(RecoveryScenario, ScrubOfTinyRecords) {

@@ -171,3 +171,9 @@ def test_scrub_of_tiny_records_takes_a_quarter_of_a_disk(measure_scenario):
 def test_failover_continues_a_cold_encoding(measure_scenario):
     is_continued = measure_scenario("FailoverDuringColdEncoding", "is_continued")
     check_promise(is_continued == 1, "the new leader discarded the pending stripe")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_leader_refuses_instead_of_building_a_backlog(measure_scenario):
+    seconds = measure_scenario("ManyClientsAboveTheCapacityOfTheMasters", "max_wait_seconds")
+    check_promise(seconds <= 2, f"a request waited for {seconds} s")
