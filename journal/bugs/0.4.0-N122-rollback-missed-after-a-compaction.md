@@ -10,4 +10,4 @@
 
 **Rejected.** Counting a stamp that cannot be compared as no witness would stop ordinary upgrades whose stamps precede a snapshot.
 
-**Test.** `HistoryConfirmationTest.RollbackToLevel3IsDetectedAfterTheTimeOfACheckpoint` failed before the fix. The original script waits for service at level 3, which this release does not offer.
+**Test.** `HistoryConfirmationTest.RollbackToLevel3IsDetectedAfterTheTimeOfACheckpoint` failed before the fix. The original script passes too, but proves little, because this release migrates its cluster before the disks are saved.

@@ -13,7 +13,10 @@ from pathlib import Path
 import pytest
 
 from broken_promise import BrokenPromiseError, check_promise
+from cluster.conftest import second_cluster  # noqa: F401
 from local_cluster import BINARY, MIB, CommandLine, generate_bytes, wait_until
+from test_legacy_replicas import read_prefix
+from test_replica_origin import CONTENT, read_from_damaged_foreign_files
 from test_server_quorum import roll_back_disks, save_disks, start_nodes_except
 from test_upgrade import get_release_binary
 
@@ -281,3 +284,18 @@ def test_audit_accepts_an_interrupted_append(cluster):
     result = cluster.try_command("audit", "--allow-open", node.data_directory)
 
     check_promise(result.returncode == 0, result.stderr.decode())
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_trusted_legacy_replica_of_another_cluster_is_refused(cluster,
+                                                              second_cluster):  # noqa: F811
+    """Not strict, because the read can precede the discovery of the replicas."""
+    read_from_damaged_foreign_files(cluster, second_cluster, get_release_binary("0.2.0"))
+    cluster.stop_nodes()
+    for path in cluster.directory.glob("config/master*.toml"):
+        path.write_text(f"repair.trust_legacy_replicas = true\n{path.read_text()}")
+    start_nodes_except(cluster)
+
+    content = read_prefix(cluster, 1000).stdout
+
+    check_promise(CONTENT.startswith(content), "the read returned the other cluster's bytes")
