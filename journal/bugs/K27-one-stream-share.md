@@ -21,3 +21,5 @@ The last still misses the test's 70%, and wastes allocations. Neither was adopte
 
 **What remains.** A stream would have to spread over disjoint chains on a congested cluster. Allocation can only avoid disks, and the leader
 takes avoided disks for slow ones, so that needs a new placement rule. It was not built. Three chains use at most nine servers, so on a larger cluster no placement gives one stream an equal share.
+
+**Later.** Without a fix aimed at it, six servers gave 69 to 115% in 24 schedules, so the test passed. The cause remains: 15 servers give 24 to 33% in eight schedules, and the test now has that many.

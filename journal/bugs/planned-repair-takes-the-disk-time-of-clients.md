@@ -51,3 +51,19 @@ The run without a plan confirms that the CPU time is that of the plan's small fe
 [The same seeds](../../docs/performance.md#with-committed-stripes) then ran on 339857cd, which also has the handling of slow peers. It repaired at 137 to 141 MB/s, and ended 3 to 6 s before the bound.
 Its median was 204 to 215 ms against 216 to 271, and its p99 was lower in four runs. Seed 2 again had a p99 above 1 s, and 72 refusals; that run was not traced.
 Over both series, three of twelve runs refused requests, against one of twelve with 0.4.0.
+
+## A second search
+
+**CPU time.** A profile of a planned repair on real processes has no hot spot: the largest item is the switch between tasks, at 7%, followed by copies and checksums. The extra time is that of three wakeups for each small fetch.
+A one-second window holds only whole fetches, and has 2% of slack, so fetches of 100 ms would cost a copy up to 10% of its rate (calculated). They were left unchanged.
+
+**Refusals.** A plan runs about eight copies on each disk. They share 48 MiB of buffers, so their transfers have 4 to 5 MiB instead of 8, which costs about two points of the disk's time (calculated).
+Simulated with `overload_benchmark 555 --file-mib 512 --seconds 100`; each cell has the refusals and the p99 in ms:
+
+| Buffers for copies | Seed 5 | Seed 6 | Seed 7 | Seed 2, which loses the leader |
+|---|---|---|---|---|
+| 48 MiB | 5; 1,165 | 0; 735 | 28; 969 | 156; 1,477 |
+| 96 MiB | 0; 980 | 0; 775 | 0; 1,011 | 181; 1,528 |
+
+The refusals of the seeds 5 and 7 fall into 5 s in which 6 to 10% more requests arrive than on average. The larger buffers were not adopted: four seeds do not establish the gain, and they would exceed `chunkserver.memory_limit`, whose shares are all assigned.
+A limit of 1 GiB gives them, and is untested on the main job. The expected failure is `main_job_sustains_its_target_during_a_repair`.

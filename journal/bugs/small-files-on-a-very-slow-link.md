@@ -19,3 +19,17 @@ reset. By the code, a server does that to a frame that advances by less than 256
 **Second attempt.** The servers accepted 32 KiB instead of 256 KiB in 30 s, and above a round trip of 400 ms the probes were sent at half of it, with a longer timeout. One of two runs
 succeeded, in 128 s with the cluster's start, and the unchanged code failed. Most failures are connections that were never established, which have no round-trip time. It was not adopted: it
 would also make the detection of a silent server depend on the load.
+
+**Third attempt.** In a failing run, most packets on the link were probes, and abandoned connections kept sending. All rows but the first two accept 32 KiB in 30 s. The link needs 87 s.
+
+| Variant | Runs: seconds |
+|---|---|
+| [Credits for the batches](tree-uploads-stall-another-team.md), as now | Failed |
+| At a low rate, a third batch waits while the first two advance | Failed |
+| Only the 32 KiB | Failed |
+| The waiting batch | 172 |
+| At most three pending probes above a round trip of 300 ms; also the waiting batch | 124; 126 |
+| No probes in the first 0.5 s of a long round trip | 128, 157, failed |
+| That, and the waiting batch | 118, 133, 165 |
+
+Even the last row took one to six healthy servers for silent in each run, mostly during a handshake, so its successes are partly chance. Fewer probes would also take a distant, lossy server for silent more often. None was adopted.

@@ -246,7 +246,7 @@ TEST_F(ClusterScenario, OneStreamBesideBusyTeams) {
   constexpr size_t kTeamCount = 8;
   options_.use_encryption = false;
   options_.rack_count = 3;
-  options_.chunkservers_per_rack = 2;
+  options_.chunkservers_per_rack = 5;
   StartCluster(1);
   for (ServerNode* node : SelectNodes()) node->disks.front()->GetConditions().seek_time = 8ms;
   std::vector<uint64_t> team_bytes(kTeamCount);

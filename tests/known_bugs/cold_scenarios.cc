@@ -49,6 +49,43 @@ TEST_F(ColdScenario, DiskLossAfterABackupFromBeforeTheConversion) {
   RecordProperty("intact_count", ReadText("/data/file") == content_.GetView() ? 1 : 0);
 }
 
+Task<> ReadContinuously(ClientNode client, FileRange range) {
+  while (true) (co_await client.core->ReadFile("/data/file", range)).IgnoreError();
+}
+
+class SlowPathScenario : public ColdTest {
+ protected:
+  // The uplink of the server of a cold chunk sends 1 MB/s, which its neighbor does not use.
+  void RecordReadTime(bool has_neighbor) {
+    constexpr FileRange kFirstChunk = {0, 16 * kMiB};
+    options_.rack_count = 6;
+    options_.use_encryption = false;
+    options_.bandwidth.host_bandwidth = 125'000'000;
+    options_.chunkserver.cache_bytes = 0;
+    options_.master.enable_parity = false;
+    options_.master.chunk_bytes = kFirstChunk.length;
+    StartCluster(6 * kFirstChunk.length / kMiB);
+    ASSERT_OK(SetRule("/data"));
+    ASSERT_TRUE(WaitForColdStatus(
+        [&](const proto::ColdStatus& cold) { return cold.cold_bytes() == content_.size(); }));
+    GetWorld().RunFor(30s);
+    SimulatedHost& host = *ListHolders(ListChunkIds().front()).front()->host;
+    if (has_neighbor) {
+      const ClientNode neighbor = cluster_->StartClientInRack("neighbor", host.GetRack());
+      neighbor.process->GetRuntime().Spawn(ReadContinuously(neighbor, kFirstChunk));
+    }
+    GetWorld().RunFor(1s);
+    host.GetInterface().rack_uplink->egress.bytes_per_second = 1'000'000;
+    const TimePoint start_time = GetWorld().GetTime();
+    ASSERT_OK(client_.RunTask(client_.core->ReadFile("/data/file", kFirstChunk)).status());
+    RecordProperty("seconds", absl::StrCat(ToSeconds(GetWorld().GetTime() - start_time)));
+  }
+};
+
+TEST_F(SlowPathScenario, ColdReadFromAnIdleServer) { RecordReadTime(false); }
+
+TEST_F(SlowPathScenario, ColdReadFromABusyServer) { RecordReadTime(true); }
+
 class BackupScenario : public SingleCopyTest {
  protected:
   // Half of a standard stripe of the backup becomes cold, and is purged.

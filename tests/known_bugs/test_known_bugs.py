@@ -26,6 +26,7 @@ DETERMINISTIC_SCRIPTS = [
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
     "lossy_links_slow_repair.py",
+    "lossy_server_delays_uploads.py",
     "one_shared_read_confines_a_file_to_cache_servers.py",
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",

@@ -51,9 +51,9 @@ def test_refused_publication_keeps_content_that_cannot_be_staged(measure_scenari
     check_promise(published_count == 1, "the repetition of PublishFile failed")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_team_with_one_stream_gets_an_equal_share(measure_scenario):
-    """The tolerance is that of test_overload.py. Not strict, because the schedule decides."""
+    """The tolerance is that of test_overload.py."""
     percent = measure_scenario("OneStreamBesideBusyTeams", "share_percent")
     check_promise(percent >= 70, f"the team got {percent}% of an equal share")
 
@@ -82,7 +82,7 @@ def test_short_repair_beside_readers_of_one_file_meets_the_bound(measure_scenari
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_reads_on_full_links_leave_a_silent_rack_within_five_seconds(measure_scenario):
-    """The worst of 100 schedules decides, of which about one in 15 misses the target."""
+    """The worst of 100 schedules decides, of which about one in ten misses the target."""
     for index in range(100):
         seconds = measure_scenario(
             f"SilentRackBesideReadersOnFullLinks/{index}", "max_wait_seconds")
@@ -102,11 +102,37 @@ def test_admitted_appends_of_mixed_sizes_wait_under_two_seconds():
         check_promise(p99_ms - idle_p99_ms <= 2000, f"seed {seed}: {output}")
 
 
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 def test_readers_do_not_wait_for_a_slow_cache_server(measure_scenario):
-    """Not strict, as it depends on the schedule. The scenario first passes with a normal link."""
-    seconds = measure_scenario("ReadersBesideASlowCacheServer", "max_wait_seconds")
-    check_promise(seconds < 3.5, f"a reader waited for {seconds} s")
+    """About one of eight schedules misses the limit. Each first meets it with a normal link."""
+    for seed in range(100):
+        seconds = measure_scenario("ReadersBesideASlowCacheServer", "max_wait_seconds",
+                                   f"--gtest_random_seed={seed}")
+        check_promise(seconds < 3.5, f"a reader waited for {seconds} s with the seed {seed}")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_bursts_of_many_clients_are_refused(measure_scenario):
+    assert measure_scenario("SingleRequestsOfManyClients", "p99_seconds") < 2
+    seconds = measure_scenario("BurstsOfManyClients", "p99_seconds")
+    check_promise(seconds < 2, f"the admitted requests had a p99 of {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+def test_cold_read_leaves_a_slow_path_from_a_busy_server(measure_scenario):
+    assert measure_scenario("ColdReadFromAnIdleServer", "seconds") < 5
+    seconds = measure_scenario("ColdReadFromABusyServer", "seconds")
+    check_promise(seconds < 5, f"the read took {seconds} s")
+
+
+@pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+def test_main_job_sustains_its_target_during_a_repair():
+    """The target is 20 MB/s above the published load. Not strict, as the schedule decides."""
+    output = subprocess.check_output(
+        [SCENARIO_BINARY.with_name("overload_benchmark"), "560", "--file-mib=512", "--seconds=40",
+         "--seed=5"], text=True, timeout=SCENARIO_TIMEOUT_SECONDS)
+    p99_ms = int(re.search(r"p99_ms=(\d+).* completed$", output, re.MULTILINE)[1])
+    check_promise("refused:" not in output and p99_ms < 1000, output)
 
 
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
