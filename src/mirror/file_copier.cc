@@ -27,6 +27,14 @@ ContentPart MakeStagedPart(const FileGaps& gaps) {
   return {gaps.file.file_id, gaps.file.version, gaps.file.size, SumRangeLengths(gaps.holes)};
 }
 
+// A writer turns a timeout into Aborted once it has committed a part. The next run continues a
+// staging file, so that error is retryable here, and ends the run as any other timeout does.
+absl::Status MarkResumable(const absl::Status& status) {
+  return absl::IsAborted(status) && GetReason(status) == ErrorReason::kNone
+             ? absl::UnavailableError(status.message())
+             : status;
+}
+
 absl::StatusOr<FileInfo> AppendStagingFile(Client& client, const FileInfo& file,
                                            const ContentPart& staging_file,
                                            const FileUpdate& update) {
@@ -253,11 +261,13 @@ absl::StatusOr<FileGaps> FileCopier::FillStagingFile(Transfer& transfer,
 absl::StatusOr<FileInfo> FileCopier::CopyToWriter(Transfer& transfer, FileRange range,
                                                   const FileWriter& writer) {
   RETURN_IF_ERROR(source_->ReadRange(transfer.file, range, [&](const Buffer& data) {
-    RETURN_IF_ERROR(writer.Write(data).Get());
+    RETURN_IF_ERROR(MarkResumable(writer.Write(data).Get()));
     copied_bytes_ += data.size();
     return transfer.state.RecordProgress(data.size());
   }));
-  return writer.Close().Get();
+  absl::StatusOr<FileInfo> file = writer.Close().Get();
+  if (!file.ok()) return MarkResumable(file.status());
+  return file;
 }
 
 absl::StatusOr<Buffer> FileCopier::ReadSmallFile(Transfer& transfer) {

@@ -395,8 +395,14 @@ absl::Status MirrorExecutor::RunJob(const std::string& path,
   absl::Status status = state_store_.CheckRecentlyCurrent();
   if (status.ok()) status = job();
   if (status.ok()) return status;
-  // The caller learns the cause from the StateStore.
-  if (absl::IsAborted(state_store_.CheckRecentlyCurrent())) return MakeStoppedError();
+  // After a timeout, the check would take another one.
+  if (!IsRetryable(status)) {
+    absl::Status state_status = state_store_.CheckRecentlyCurrent();
+    // The caller learns the cause from the StateStore.
+    if (absl::IsAborted(state_status)) return MakeStoppedError();
+    // The destination is unreachable, which ends the run.
+    if (IsRetryable(state_status)) return state_status;
+  }
   status = AddContext(status, AppendPathComponent(destination_.path, path));
   const MutexLock lock(mutex_);
   failed_paths_.insert(path);

@@ -80,7 +80,8 @@ class Planner {
     const FileInfo file = *entry.DecodeFile();
     const std::optional<FileInfo> source_file = source_.FindFile(path);
     if (source_file && !source_file->is_directory && matcher_.HasEqualContent(*source_file, file)) {
-      if (IsCurrent(*source_file, file)) current_ids_.insert(source_file->file_id);
+      if (IsCurrent(*source_file, file) && !NeedsAdoption(path, file))
+        current_ids_.insert(source_file->file_id);
       return;
     }
     paths_by_id_[file.file_id] = path;
@@ -92,6 +93,17 @@ class Planner {
   static bool IsCurrent(const FileInfo& source_file, const FileInfo& file) {
     return HasEqualProperties(source_file, file) &&
            source_file.retain_until_unix_ms <= file.retain_until_unix_ms;
+  }
+
+  // True if the current `file` would be a conflict in a later run unless it gets a FileOrigin.
+  bool NeedsAdoption(const std::string& path, const FileInfo& file) const {
+    if (!matcher_.adopts_equal_files || moved_ids_.contains(file.file_id)) return false;
+    const std::optional<FileOrigin> origin = FileOrigin::FindInFile(file);
+    if (origin && origin->history_id == matcher_.source_history_id && origin->IsUnchanged(file) &&
+        origin->HasLocation(FindLocation(destination_, path))) {
+      return false;
+    }
+    return !IsImmutable(path) && !ownership_.IsReplaceable(source_, destination_, path);
   }
 
   // Returns a plan without a path, for the displaced file with the longest shared prefix.
@@ -219,7 +231,13 @@ class Planner {
     if (base && base->size == planned.prefix.length &&
         (planned.copied_bytes == 0 || !FindSymlinkTarget(*base))) {
       if (planned.base_path == path) {
-        if (planned.copied_bytes == 0 && IsCurrent(source_file, *base)) return;
+        if (planned.copied_bytes == 0 && IsCurrent(source_file, *base)) {
+          if (!planned.prefix.is_certain || !NeedsAdoption(path, *base)) return;
+          planned.changes_base = true;
+          planned.action = MirrorAction::kUpdate;
+          plan_.files.push_back(std::move(planned));
+          return;
+        }
         planned.changes_base = true;
         planned.action = planned.copied_bytes > 0 ? MirrorAction::kAppend : MirrorAction::kUpdate;
       } else if (planned.copied_bytes == 0 && planned.prefix.is_certain &&

@@ -35,6 +35,8 @@ struct FileMatcher {
   // Locks that end before this time have expired.
   int64_t destination_time_unix_ns = 0;
   FileOwnership ownership;
+  // A file that equals its source becomes an own copy, even if someone else has put it there.
+  bool adopts_equal_files = false;
 };
 
 struct PlannedRename {

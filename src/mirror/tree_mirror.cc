@@ -376,11 +376,13 @@ class MirrorPass {
   }
 
   MirrorPlan BuildPlan(TrackedTree& source, TrackedTree& destination) const {
-    const FileMatcher matcher = {source_.history_id,
-                                 source_.epoch_start_version,
-                                 destination_.history_id,
-                                 destination.GetMaxChangeTimeUnixNs(),
-                                 {source_.history_id, state_.settled_version, reverse_instant_}};
+    const FileMatcher matcher = {
+        source_.history_id,
+        source_.epoch_start_version,
+        destination_.history_id,
+        destination.GetMaxChangeTimeUnixNs(),
+        {source_.history_id, state_.settled_version, reverse_instant_},
+        /*adopts_equal_files=*/options_.overwrite && reverse_instant_.has_value()};
     return PlanMirror(source.GetTree(), destination.GetTree(), matcher, filter_,
                       options_.delete_extraneous);
   }

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -488,6 +489,37 @@ def test_file_of_a_failover_stays_replaceable(mirror, options):
     wait_until(lambda: mirror.source.try_command("rm", path).returncode == 0)
 
     assert mirror.list_changes("--delete", *options) == ["delete master"]
+
+
+@pytest.mark.parametrize("rename, name", [(("./a", "./b"), "b/file"), (("./a/file", "./c"), "c")])
+def test_equal_rename_at_both_sites_is_no_conflict_after_an_overwrite(mirror, rename, name):
+    failback = mirror.get_reverse_mirror()
+    mirror.write_source_files({"a/file": b"1"})
+    mirror.run_sync("--delete")
+    for site in mirror, failback:
+        site.change_source("mv", *rename)
+    assert failback.run_sync("--delete", "--overwrite")["copied_bytes"] == 0
+    failback.write_source_files({name: b"2"})
+
+    failback.run_sync("--delete")
+
+    failback.check_equal_trees()
+
+
+def test_unreachable_destination_ends_the_run_instead_of_one_file(mirror):
+    mirror.write_source_files({"index": b"1"})
+    mirror.run_sync()
+    mirror.write_source_files({"reel": generate_bytes(100 * MIB)})
+    process = mirror.source.start_command(*mirror.arguments, "--bwlimit=2MB/s", "--timeout=8s",
+                                          stderr=subprocess.PIPE)
+    wait_until(lambda: any(upload["size"] > 0 for upload in mirror.list_uploads()))
+    # Each segment has committed a part by then.
+    time.sleep(3)
+
+    with mirror.destination.pause_nodes():
+        exit_status, error = wait_for_error(process)
+
+    assert exit_status != 0 and error.count("no progress") == 1, error
 
 
 def test_read_only_snapshot_of_a_file_is_mirrored_without_a_lock(mirror):
