@@ -13,3 +13,6 @@
 **Still open.** The script still failed in two of three runs, with 1 and 8 files instead of over 20. The members were encoded in two narrower stripes, whose parity used up the freed space.
 The likely reason is that the shape of new stripes counts only the writable servers. The encoder's disk also still needs two chunks beside half of its reserve.
 `purge_in_a_full_cluster_removes_parity_for_ever` now fills the disks further, and showed that in three of three runs.
+
+**Failed attempt.** Choosing the parity disk with the most space as the encoder left 8 to 31 files without parity in four of four runs, and the old choice up to 30 in two of four. Nine freed replicas on nine disks cannot
+take the parity of the narrower stripes that those disks allow, and new writes may take that space at once. Removing no stripe would close the gap, but a purge would then never make a full cluster writable.

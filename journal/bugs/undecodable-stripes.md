@@ -9,3 +9,6 @@ remained to encode, that stripe also kept `drain` and `wait-healthy` waiting aft
 removed once no file depends on it.
 
 **Rejected.** Subtracting the undecodable stripes in each `status` would take seconds after the loss of a third of a large fleet.
+
+**Still open.** While the lost files exist, the other members get no new parity, because a chunk is in one standard stripe. Replacing the stripe would delete the parity with which one returning member restores the two others,
+and a retired stripe lasts only until the next backup. A second committed stripe for a chunk needs another index and snapshot format, and was not built.

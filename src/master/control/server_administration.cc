@@ -107,19 +107,30 @@ Task<absl::Status> CheckColdStripesFit(LeaderContext& context,
     co_return absl::OkStatus();
   }
   const auto is_dead = [&](DiskIndex disk) { return !context.GetServers().IsDiskAvailable(disk); };
-  const ColdTopology after(catalog,
-                           [&](DiskIndex disk) { return is_dead(disk) || disks.contains(disk); });
-  if (after.GetServerCount() == ColdTopology(catalog, is_dead).GetServerCount())
-    co_return absl::OkStatus();
+  const auto is_excluded = [&](DiskIndex disk) { return is_dead(disk) || disks.contains(disk); };
+  // Before and after the drain. Stripes of release 0.4.0 may fit only if members share hosts.
+  std::vector<std::pair<ColdTopology, ColdTopology>> topologies;
+  for (const bool merges_hosts : {true, false}) {
+    ColdTopology after(catalog, is_excluded, merges_hosts);
+    if (after.GetServerCount() == ColdTopology(catalog, is_dead, merges_hosts).GetServerCount())
+      continue;
+    topologies.emplace_back(
+        ColdTopology(catalog, [](DiskIndex) { return false; }, merges_hosts), std::move(after));
+  }
+  if (topologies.empty()) co_return absl::OkStatus();
   // Stripes that do not even fit with the dead servers are being replaced.
-  const ColdTopology before(catalog);
+  const auto loses_position = [&](const Stripe& stripe) {
+    return std::ranges::any_of(topologies, [&](const auto& pair) {
+      return pair.first.FitsStripe(stripe) && !pair.second.FitsStripe(stripe);
+    });
+  };
   size_t stripe_count = 0;
   for (size_t index = 0; index < context.GetState().GetStripes().GetShards().GetPageCount();
        ++index) {
     for (const auto& [stripe_id, stripe] :
          context.GetState().GetStripes().GetShards().GetPage(index)) {
       ++stripe_count;
-      if (!stripe.IsCold() || after.FitsStripe(stripe) || !before.FitsStripe(stripe)) continue;
+      if (!stripe.IsCold() || !loses_position(stripe)) continue;
       co_return absl::FailedPreconditionError(absl::StrFormat(
           "the drain would leave too few servers for the cold stripes; add servers, or return the "
           "cold directories to the standard class: target=%s member_count=%d "

@@ -447,17 +447,22 @@ std::optional<DiskIndex> ChunkRebuilder::ChooseDestination(const Candidate& cand
   EraseSlowDisks(context_.GetCatalog(), destinations);
   const DiskList slow_disks = ListSlowDestinations(chunk_id, destinations, input_count);
   const auto is_slow = [&](DiskIndex disk) { return std::ranges::count(slow_disks, disk) > 0; };
+  // The later move needs a disk within the limits.
   const bool prefers_crowding =
-      candidate.may_crowd_rack ||
-      (!slow_disks.empty() && std::ranges::all_of(destinations, [&](DiskIndex disk) {
-        return is_slow(disk) || std::ranges::count(conflicts, disk) > 0;
-      }));
+      (candidate.may_crowd_rack ||
+       (!slow_disks.empty() && std::ranges::all_of(destinations,
+                                                   [&](DiskIndex disk) {
+                                                     return is_slow(disk) ||
+                                                            std::ranges::count(conflicts, disk) > 0;
+                                                   }))) &&
+      std::ranges::any_of(destinations, [&](DiskIndex disk) { return occupancy.AllowsDisk(disk); });
   return std::ranges::max(destinations, {}, [&](DiskIndex disk) {
     // Repair in place preserves the copyset, and reuses the intact blocks.
     const bool is_holder = std::ranges::count(holders, disk) > 0;
     const bool has_spread = std::ranges::count(conflicts, disk) == 0 || (is_holder && !is_cold);
-    const bool may_crowd_rack =
-        prefers_crowding && is_cold && occupancy.ComputeExcess(disk) <= ColdExcess{.rack_count = 1};
+    const ColdExcess excess = occupancy.ComputeExcess(disk);
+    const bool may_crowd_rack = prefers_crowding && is_cold && excess.host_count == 0 &&
+                                excess <= ColdExcess{.rack_count = 1};
     return std::tuple(has_spread || may_crowd_rack, has_spread && is_holder, -rate_failures(disk),
                       !is_slow(disk),
                       GetAvailableRate(term_.GetBudget().ListIncomingResources(disk)));

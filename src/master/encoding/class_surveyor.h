@@ -68,7 +68,8 @@ class ClassSurveyor {
         state_(state),
         settings_(settings),
         pacer_(context_),
-        topology_(context_.GetCatalog()),
+        topology_(
+            context_.GetCatalog(), [](DiskIndex) { return false; }, /*merges_hosts=*/false),
         removals_(context_.runtime) {}
 
   // Call it once. `code` is absent while no stripes are created. The result is incomplete if the
@@ -108,6 +109,7 @@ class ClassSurveyor {
   const MetadataState& state_;
   const MasterSettings& settings_;
   ScanPacer pacer_;
+  // A stripe whose members only share hosts stays, because a narrower code takes more space.
   const ColdTopology topology_;
   TaskGroup removals_;
   std::optional<ColdCode> code_;

@@ -63,11 +63,17 @@ bool RequestColdMoves(LeaderTerm& term, ColdLayout layout, std::span<const Chunk
   if (is_moving || tracker.GetMoves().size() >= kMaxMoveCount) return true;
   for (const auto& [chunk_id, disks] : members) {
     if (!is_movable(chunk_id)) continue;
+    // A single copy that only shares its host still fills its rack.
+    ColdLayout others = layout;
+    for (const auto& [other_id, other_disks] : members) {
+      if (other_id != chunk_id && other_disks.size() == 1)
+        others.AddExcessMember(other_disks.front());
+    }
     std::optional<ReplicaMove> move;
     if (context.GetState().GetStripes().IsCommittedMember(chunk_id))
-      move = PlanMove(term, layout, chunk_id, disks, /*keeps_standard_spread=*/true);
-    if (!move) move = PlanMove(term, layout, chunk_id, disks, /*keeps_standard_spread=*/false);
-    if (!move) break;
+      move = PlanMove(term, others, chunk_id, disks, /*keeps_standard_spread=*/true);
+    if (!move) move = PlanMove(term, others, chunk_id, disks, /*keeps_standard_spread=*/false);
+    if (!move) continue;
     layout.AddMember({&move->destination, 1});
     tracker.RequestMove(chunk_id, *move);
     term.GetStripeSpreads().RecordCopy(chunk_id, move->destination);

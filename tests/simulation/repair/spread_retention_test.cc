@@ -328,6 +328,85 @@ TEST_F(SpreadRetentionTest, ColdStripesHaveOneMemberOnEachHostAlsoAfterARebuild)
   EXPECT_EQ(CountMembersOnOneHost(), 1);
 }
 
+TEST_F(SpreadRetentionTest, MembersThatShareHostsAreNotGatheredInTheRackWithFreeHosts) {
+  options_.rack_count = 5;
+  options_.chunkservers_per_rack = 4;
+  options_.extra_chunkserver_counts[0] = 4;
+  StartCluster(10);
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForConversion());
+  GetWorld().RunFor(15s);
+  // Release 0.4.0 placed stripes without regard to hosts. Only rack 0 has further ones.
+  for (const ServerNode* node : SelectNodes()) {
+    if (node->GetName().starts_with("chunkserver0-") &&
+        ListReplicas(SelectNodes(node->GetName())).empty())
+      continue;
+    const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts[node->GetName()] =
+        node->host->GetRack();
+  }
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(2min);
+  EXPECT_OK(CheckSpread());
+
+  Nodes nodes = SelectNodes("chunkserver1-");
+  std::erase_if(nodes, [](ServerNode* node) { return ListReplicas({node}).empty(); });
+  nodes.resize(1);
+  CutPower(nodes);
+  ASSERT_TRUE(WaitForRepair(1));
+  EXPECT_OK(CheckSpread());
+}
+
+TEST_F(SpreadRetentionTest, ColdStripeThatOnlySharesHostsKeepsItsCode) {
+  SetTopology(7, 4);
+  StartColdCluster();
+  const StripeId stripe_id = GetColdStripe().stripe_id;
+  ShareHosts();
+  const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts =
+      options_.reported_hosts;
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(2min);
+  EXPECT_EQ(GetColdStripe().stripe_id, stripe_id);
+}
+
+TEST_F(SpreadRetentionTest, HostWithSeveralColdMembersIsReplacedByAnEqualOne) {
+  SetTopology(5, 3);
+  options_.extra_chunkserver_counts[0] = 3;
+  StartCluster(1);
+  const auto is_new = [](const ServerNode* node) { return node->GetName().back() >= '3'; };
+  Nodes new_nodes = SelectNodes("chunkserver0-");
+  std::erase_if(new_nodes, std::not_fn(is_new));
+  for (const ServerNode* node : new_nodes) ASSERT_OK(Drain(node->GetName()));
+  content_ = Buffer::CopyFrom(GetWorld().GetRandom().GetBytes(24 * kMiB));
+  ASSERT_OK(Purge("/data/file"));
+  ASSERT_OK(WriteFile("/data/file"));
+  ASSERT_OK(SetRule("/data"));
+  ASSERT_TRUE(WaitForConversion());
+  for (const ServerNode* node : SelectNodes()) {
+    const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts[node->GetName()] =
+        is_new(node) ? "new" : "old-" + node->host->GetRack();
+  }
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(30s);
+  ASSERT_EQ(CountMembersOnOneHost(), 3);
+  SetRebalanceRate(0);
+  for (const ServerNode* node : new_nodes) {
+    proto::DrainRequest request;
+    request.set_target(node->GetName());
+    request.set_is_cancellation(true);
+    ASSERT_OK(client_.RunTask(client_.core->DrainTarget(request)));
+  }
+  GetWorld().RunFor(5s);
+
+  ASSERT_OK(Drain("old-rack0"));
+  SetRebalanceRate(1);
+
+  EXPECT_TRUE(WaitUntil([&] { return Drain("old-rack0")->remaining_replicas() == 0; }));
+  EXPECT_OK(CheckSpread());
+}
+
 TEST_F(SpreadRetentionTest, ColdStripeThatOnlySharesHostsBlocksNoRestartAndNoDrain) {
   SetTopology(10, 2);
   StartColdCluster();

@@ -206,7 +206,8 @@ bool DeletionChecker::IsColdStripeAtRisk(DiskIndex disk, ChunkId chunk_id) const
   // A dead disk adds nothing to the spread.
   const ServerTable& servers = context_.GetServers();
   if ((is_spread && has_position) || !servers.IsDiskAvailable(disk)) return false;
-  if (!has_position && layout.AddMember({&disk, 1})) return true;
+  if (!has_position && !servers.GetDisk(disk).is_draining && layout.AddMember({&disk, 1}))
+    return true;
   // A replica that does not improve the spread may have to make room on a full disk. Nor does it
   // wait for members that only share hosts, of which the cluster may have too few.
   return (servers.GetDisk(disk).is_draining || !IsNearlyFull(disk)) &&

@@ -45,12 +45,12 @@ absl::Status DescribeShortage(const ColdTopology& topology) {
 }  // namespace
 
 ColdTopology::ColdTopology(const DiskCatalog& catalog,
-                           absl::FunctionRef<bool(DiskIndex)> is_excluded) {
+                           absl::FunctionRef<bool(DiskIndex)> is_excluded, bool merges_hosts) {
   absl::flat_hash_set<ServerIndex> servers;
   for (DiskIndex index = 0; index < catalog.GetDiskCount(); ++index) {
     const DiskView& disk = catalog.GetDisk(index);
     if (disk.condition == DiskCondition::kExpired || disk.is_draining || is_excluded(index) ||
-        !servers.insert(disk.GetHost()).second) {
+        !servers.insert(merges_hosts ? disk.GetHost() : disk.server).second) {
       continue;
     }
     has_shared_host_ |= disk.host_server_count > 1;

@@ -31,12 +31,13 @@ struct ColdCode {
 
 // The servers that can hold members of cold stripes, by zone and rack. Dead disks count until they
 // expire, so that an outage does not weaken the stripes that are created during it. The
-// chunkservers of one host count as one server.
+// chunkservers of one host count as one server if `merges_hosts` is set.
 class ColdTopology {
  public:
   explicit ColdTopology(
       const DiskCatalog& catalog,
-      absl::FunctionRef<bool(DiskIndex)> is_excluded = [](DiskIndex) { return false; });
+      absl::FunctionRef<bool(DiskIndex)> is_excluded = [](DiskIndex) { return false; },
+      bool merges_hosts = true);
 
   size_t GetServerCount() const { return server_count_; }
   size_t GetRackCount() const { return rack_count_; }

@@ -29,6 +29,10 @@ class ColdLayout {
   // assignment includes all members.
   bool AddMember(std::span<const DiskIndex> candidates);
 
+  // Counts a member without a position toward the limits of the rack and zone of `disk`, for later
+  // calls of AllowsDisk().
+  void AddExcessMember(DiskIndex disk) { members_.push_back({.candidates = {disk}, .disk = disk}); }
+
   size_t GetMemberCount() const { return members_.size(); }
   // `member_index` counts the successful calls of AddMember().
   DiskIndex GetDisk(size_t member_index) const { return *members_[member_index].disk; }

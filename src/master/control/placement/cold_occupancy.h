@@ -16,7 +16,9 @@ struct ColdExcess {
   size_t server_count = 0;
   size_t zone_count = 0;
   size_t rack_count = 0;
-  // The sum of these three in the retired stripes of the member.
+  // Includes the other chunkservers of the host, which the limit of their rack also bounds.
+  size_t host_count = 0;
+  // The sum of these four in the retired stripes of the member.
   size_t retired_count = 0;
 };
 

@@ -146,15 +146,35 @@ std::optional<DiskIndex> StripeSpreadTracker::ReserveDestination(
 bool StripeSpreadTracker::WeakensSpread(ChunkId chunk_id, DiskIndex source,
                                         DiskIndex destination) const {
   return std::ranges::any_of(ListColdStripes(chunk_id), [&](const Stripe* stripe) {
-    const ColdExcess excess = ComputeColdExcess(*stripe, chunk_id, destination);
+    ColdExcess excess = ComputeColdExcess(*stripe, chunk_id, destination);
+    // The last member of a drained host must be able to follow the others.
+    if (excess.host_count > 0 && context_.GetCatalog().GetDisk(source).is_draining &&
+        HasMembersOnOneHost(*stripe, chunk_id)) {
+      excess.host_count = 0;
+    }
     return excess != ColdExcess() && excess > ComputeColdExcess(*stripe, chunk_id, source);
+  });
+}
+
+bool StripeSpreadTracker::HasMembersOnOneHost(const Stripe& stripe, ChunkId omitted_id) const {
+  absl::btree_map<uint32_t, ServerIndex> servers_by_host;
+  return std::ranges::any_of(stripe.chunk_ids, [&](ChunkId chunk_id) {
+    if (chunk_id == omitted_id || context_.GetChunks().FindChunk(chunk_id) == nullptr) return false;
+    const DiskList disks = ListGoodDisks(context_, chunk_id);
+    if (disks.size() != 1) return false;
+    const DiskView& view = context_.GetCatalog().GetDisk(disks.front());
+    return servers_by_host.try_emplace(view.GetHost(), view.server).first->second != view.server;
   });
 }
 
 ColdExcess StripeSpreadTracker::ComputeColdExcess(const Stripe& stripe, ChunkId chunk_id,
                                                   DiskIndex disk) const {
   // The occupancy fixes each member on one replica, although another may leave room.
-  if (BuildColdLayout(stripe, {chunk_id}).AllowsMember({&disk, 1})) return {};
+  // The layout omits the members that share a host, but those count toward their racks.
+  if (BuildColdLayout(stripe, {chunk_id}).AllowsMember({&disk, 1}) &&
+      !HasMembersOnOneHost(stripe, chunk_id)) {
+    return {};
+  }
   return BuildColdOccupancy(stripe, {chunk_id}).ComputeExcess(disk);
 }
 

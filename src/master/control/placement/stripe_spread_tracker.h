@@ -102,6 +102,8 @@ class StripeSpreadTracker final : public DestinationAdvisor, public SingleCopyAd
                                    std::initializer_list<ChunkId> omitted_ids) const;
   ColdLayout BuildColdLayout(const Stripe& stripe, std::initializer_list<ChunkId> omitted_ids,
                              DiskList* excess_disks = nullptr) const;
+  // True if two other members have their only replicas on different chunkservers of one host.
+  bool HasMembersOnOneHost(const Stripe& stripe, ChunkId omitted_id) const;
   // Returns no excess if the other members of the cold `stripe` can leave room on `disk`.
   ColdExcess ComputeColdExcess(const Stripe& stripe, ChunkId chunk_id, DiskIndex disk) const;
   // True if the next replica of the chunk is the one that counts for its cold stripe.

@@ -1,0 +1,14 @@
+# With shared hosts, the upgrade enlarged cold data and blocked the drain of a host
+
+**Found by** a model that tested the operator's tools. Both are regressions of [counting a host as one server](0.4.0-reports-1-members-share-a-host.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The first new leader encoded all RS(12,6) again as RS(6,6), also on disks that were 89% full | The stripes no longer fitted the number of hosts | A stripe that fits the chunkservers stays. `status` states what it survives |
+| The drain of a host with three members never ended beside an equal new host | The last member was alone on the old host, so its move, and the deletion of its old replica, appeared to weaken the stripe | A drain ignores hosts for a stripe that shares them already |
+
+`drain` now also refuses to leave too few chunkservers for such a stripe.
+
+**Tests.** `SpreadRetentionTest.ColdStripeThatOnlySharesHostsKeepsItsCode` and `HostWithSeveralColdMembersIsReplacedByAnEqualOne` failed before the fix.
+
+**Cost.** Such a stripe survives fewer hosts than its code promises, until hosts are added.
