@@ -112,9 +112,9 @@ The other five ran on 20 chunkservers with 100 Mbit/s links. The two versions al
 These rate targets need a transfer to spread over more servers, which is not built. The bold figures are also regressions. Since dd3b262 a stream
 shrinks its read-ahead after a piece that took over a second. A binary with that comparison disabled regains the rate, but doubles the longest gap.
 
-## Promises of 0.4.0
+## Promises
 
-A model that wrote none of the product listed these from the brief and the manual, and added their checks. The offline read uses
+For 0.4.0, a model that wrote none of the product listed these from the brief and the manual, and added their checks. Another added [six for 0.5.0](#checks-of-050). The offline read uses
 `tests/cluster/disk_decoder.py`, which shares no code with the product but is by the authors of the cold class.
 
 | Promise | Check | Not checked by the audit |
@@ -125,16 +125,20 @@ A model that wrote none of the product listed these from the brief and the manua
 | Redundancy returns, without false deaths; the scrub finds bit flips | `repair` (180 s), `no_false_death`, `scrub` | The 25% cap and the formula of the bound |
 | Overload gives retryable refusals, never hangs | `no_hang`, `documented_errors`, `no_crash` | The latency of refusals; fairness |
 | Reports claim no more than the disks hold | `no_false_report`, `no_reported_loss`, `storage_classes` | Metrics and alerts |
-| Teams, revocations, quotas, retention locks and the trash hold | `team_isolation`, `quota`, `retention`, `trash` | Restricted keys, read-only snapshots, TLS, key rotation |
+| Teams, revocations, quotas, retention locks and the trash hold | `team_isolation`, `quota`, `retention`, `trash` | Read-only snapshots, TLS, key rotation |
+| Restricted keys do only what they may, and the recovery undoes an attack | `restricted_keys`, `key_recovery` | Mounts, `--expires`, attributes, a recovery to another time |
 | Reads and writes continue without a zone, whose servers are not dead before `liveness.zone_timeout` | `zone_outage` | The end of that timeout; adding zones; `drain` of a zone |
 | Data survives the loss of a zone | `durability` after all disks of a zone were erased | The moves that spread chunks over zones again |
 | Encoded data survives the servers that `status` names | `parity_stripes`, `offline_read`, and `durability` after all replicas of a chunk were deleted | Eight servers, which needs 138 |
+| No action of the masters lowers what a chunk survives, and `status` claims no more than the disks hold | `margins`, `reported_margins` | Dips that end between two backups, open chunks, the margin of a backup |
+| One slow or blocked chunkserver fails no request, and `status` names it | `slow_server` | Delays below the timeout of 10 s; S3 and mounts; packet loss |
 | A cold chunk survives six servers, or a zone or rack with a power cut and two disks | `cold_stripes`, `offline_read`, and `durability` after those faults | Codes other than RS(10,8) and RS(12,6); three racks |
 | Every interface works on cold files, during conversions in both directions | All checks of content | Space, rates and the number of seeks |
 | A standard file keeps three copies, and `wait-healthy --encoded` does not return early | `storage_classes` | The time that a conversion takes |
 | Full disks lose nothing | All checks, with the disks of a zone or rack full | A cluster that is completely full |
 | After a restore of the latest backup, the cluster is frozen but readable, and unchanged files are intact | `restore`; the final reads follow it | A restore under load or of an older backup; `recover` |
-| A successful `sync` leaves one instant of the source, a failed one whole files, and the next one continues | `mirror` | Attributes, links, holes, empty directories, `--exclude`, conflicts, failing back |
+| A successful `sync` leaves one instant of the source, a failed one whole files, and the next one continues | `mirror` | Attributes, links, holes, empty directories, `--exclude` |
+| `finish-sync` leaves an instant; a failback stops for conflicts, and the mirror resumes without a copy | `failback` | Locks; a failback after a restore |
 | `sync` stops for a restored source | `restore` | |
 | Upgrades lose nothing; 40 PB and 60,000 operations/s | | Everything; see `make test-upgrade` and docs/scale.md |
 
@@ -215,3 +219,36 @@ so this run did not check that it returns no earlier than it should. The offline
 | `documented_errors` | 170,849 | `mirror` | 8,648 |
 | `no_crash` | 20 | `no_reported_loss` | 1,583 |
 | `team_isolation` | 1,230 |  |  |
+
+## Checks of 0.5.0
+
+**Margins.** Each backup gives the replicas and stripes that the masters list. For every chunk that two consecutive backups use, the later one must survive each promised failure that the earlier one did.
+A replica that a fault may have taken meanwhile counts only in the later one, even if it is gone, because the fault can follow the action. A first version omitted it from both, and blamed a replacement for a disk that was erased in the same interval.
+A replica on a server that was silent throughout counts in neither. A good replica of both backups must have a file between them.
+`status` is read between two listings of the disks, whose files must survive what it reports.
+
+**Slow servers.** At 256 KiB/s a chunk takes 16 s, so a client that stays with the server exceeds its 10 s. The check excuses only a replacement that loses to another writer, and a refusal for overload during a burst.
+
+**Recovery and failback** run in rounds beside all faults. A round stops if a change has an indefinite outcome, so one more of each must succeed after the faults.
+
+### What they found
+
+Against the servers of 0.4.0, `margins` fails for cold stripes that were removed before their members had other parity. `slow_server` fails for a read of 21.9 s, and for servers that `status` did not name.
+
+On the code for 0.5.0, `failback` found a false conflict after a directory had been renamed alike at both sites. `aca7b50c` fixes it.
+
+`no_hang` failed in three of nine runs, each for a burst of 500 MiB that took 41 to 67 s while its writes kept completing. Other work had raised the load average above 210 on 32 cores.
+The limit stays, so the audit needs a machine that is not saturated; CI runs it among the timed tests.
+
+### Where the audit had been eased
+
+| Row | Was | Now |
+|---|---|---|
+| N81 | Six masters in three zones instead of five | Stays. [No election rule](master-group-sizes.md) lets five restart without a zone that has two, so `init` refuses that layout, and `five_masters_restart_without_a_zone` is its expected failure |
+| N84 | After a failed `sync`, a version of any source file | Restored with [the fix of N23](bugs/0.4.0-N23-content-at-a-path-that-never-had-it.md): a version of that path |
+| N85 | 200 s for every `sync` | 90 s, and 200 s only at 1 MB/s |
+| N95 | `wait-healthy --encoded` could time out after 30 s, which skipped the check of its result | It must succeed, and has 600 s |
+| N95 | The simulator's `ReportChecker` never requires "unavailable" for a cold chunk | Stays. On real processes, `no_false_report` stops racks until cold chunks are unreadable, and requires that report |
+| N126 | Five downloads of the mirror, and timeouts were not reported | Every attempt is recorded. A hang fails the check, and so does an error more than 15 s after a restart at the destination |
+| N126 | 40 s for every operation | For the library and the command line, 5 s plus the client's own timeout: once for a change of the namespace, twice for such a command, and four times with data. S3, mounts and bursts keep 40 s, because each operation is several calls. N43 is still open, and has an expected failure |
+| N126 | 180 s for a repair | Stays, and the report prints the longest wait. The bound needs the configured bandwidths and idle CPU. Here a rack's servers share one disk image behind FUSE, all racks share one disk, and further faults overlap the repair. `tests/testbed/test_repair_pacing.py` checks the bound on shaped links |

@@ -19,11 +19,13 @@ from auditor import recorder
 from auditor.administrator import Administrator, repeat_in_background
 from auditor.client import Environment
 from auditor.disk_audit import record_disk_audit
+from auditor.failover_rounds import FailoverRounds
 from auditor.fault_injector import FaultInjector
 from auditor.history import HistoryWriter
 from auditor.local_cluster import LAYOUTS, MIRROR_LAYOUT, LocalCluster
 from auditor.mirror_rounds import MirrorRounds
 from auditor.report import report_results
+from auditor.restricted_keys import record_attack
 from auditor.workloads import get_status
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/rackfs"
@@ -75,14 +77,18 @@ def audit_local_cluster(environment, layout, duration_seconds):
         injector = FaultInjector(environment, cluster, history)
         administrator = Administrator(environment, cluster)
         mirror = MirrorRounds(environment, destination)
+        failover = FailoverRounds(environment, cluster, destination)
         with (recorder.record_workloads(
                   environment, duration_seconds, has_faulty_mount=True) as deadline,
               administrator.repeat_backups(), repeat_in_background(cluster.read_counters, 1),
-              ThreadPoolExecutor(1) as pool):
-            rounds = pool.submit(mirror.run_rounds, deadline)
+              ThreadPoolExecutor(2) as pool):
+            rounds = [pool.submit(item.run_rounds, deadline) for item in (mirror, failover)]
             injector.inject_faults(deadline)
-        rounds.result()
+        for result in rounds:
+            result.result()
         mirror.record_round(is_required=True)
+        failover.record_round(is_required=True)
+        record_attack(environment, "last_attack", is_required=True)
         if layout.has_cold_class:
             cluster.read_counters()
             administrator.restore_masters()

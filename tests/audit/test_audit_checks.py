@@ -79,6 +79,7 @@ def create_record():
 
     def add_sync(name, exit_status, files, **fields):
         add_event(name, "sync", **{"exit_status": exit_status, "message": "", "fault": None,
+                                   "downloads": [{"exit_status": 0}],
                                    **create_mirror(**files), **fields})
 
     add_change("first file", {"a": ["m1"]})
@@ -111,7 +112,79 @@ def create_record():
     add_wide_event("torn read", "wide_read", "/w", is_final=True, tokens=["w1", "w5"],
                    corrupt_offset=200)
     add_wide_event("snapshot read", "wide_read", "/s", is_final=True, tokens=["w1", "w2", "w3"])
+
+    add_event("restart", "destination_restart", end=90)
+    add_sync("later sync", 1, {}, downloads=[{"exit_status": 75, "start": 91}, {"exit_status": 0}])
+    add_event("encoding", "encoding", exit_status=0)
+    add_operation("restriction file", "protected", "create", "/restriction/file", token="k1")
+    add_operation("restriction", "restriction", "purge", "/restriction/file", "denied")
+    add_final_read("protected", "/restriction/file", ["k1"])
+    add_event("key creation", "forbidden_command", exit_status=1)
+    add_event("recovery", "recovery", path="/attack", expected_files={"a": "1 x"}, downloads=[],
+              files={"a": "1 x", "b": "1 y"}, results=[{"exit_status": 0}], is_required=True)
+    add_event("failover", "failover", path="/tree", is_required=True, **create_failover())
+    add_event("slow link", "fault", kind="slow_sending", nodes=["server4"], is_slow=True,
+              start=300, end=320)
+    add_operation("slow read", "slow", "read", "/slow", start=301, end=304, timeout_ms=10_000)
+    add_event("slow status", "status", dead_servers=[], chunks={"lost": 0}, end=305,
+              faults=[{"server": "server4"}])
+    add_event("silence", "fault", kind="pause", nodes=[], start=350, end=420)
+    add_event("first state", "state_sample", start=400, end=401, **create_state())
+    # The replica of s0 in rack 0 has moved within its zone, and s3 has been purged.
+    add_event("second state", "state_sample", start=405, end=406,
+              **create_state(s0="1.0 3.0 6.0", chunks={"s0": 3, "s1": 3, "s2": 3, "c0": 1, "n": 3}))
     return events
+
+
+def create_state(stripes=("s", "c"), chunks=None, unstored=(), safety=(2, 2, 1), **moved_chunks):
+    """Returns a sample with the stripes of create_disks(), and the chunk n without parity.
+
+    A server is named RACK.INDEX. `safety` has the reported servers, racks and zones."""
+    servers = {f"{rack}.{index}": {"rack": str(rack), "zone": str(rack // 3), "is_dead": False}
+               for rack in range(9) for index in range(4)}
+    holders = {"s0": "0.0 3.0 6.0", "s1": "0.1 3.1 6.1", "s2": "0.1 3.1 6.1", "s3": "0.3 3.3 6.3",
+               **{f"c{index}": f"{index // 2}.{index % 2}" for index in range(18)},
+               "n": "2.0 5.0 8.0", **moved_chunks}
+
+    def group_chunks(excluded_ids):
+        return {name: [chunk_id for chunk_id, names in holders.items()
+                       if name in names.split() and chunk_id not in excluded_ids]
+                for name in servers}
+
+    return {
+        "epoch": 1, "servers": servers,
+        "listed": group_chunks(()), "unusable": {}, "stored": group_chunks(unstored),
+        "chunks": chunks or {"s0": 3, "s1": 3, "s2": 3, "s3": 3, "c0": 1, "n": 3},
+        "stripes": {prefix: {"members": [item for item in holders if item.startswith(prefix)],
+                             "parity_count": {"s": 2, "c": 8}[prefix]} for prefix in stripes},
+        "status": {
+            "start": 400.5, "end": 401, "parity": {"tolerated_server_failures": 3},
+            "safety": {"is_all_data_readable": True, **{
+                f"tolerated_{kind}_failures": count
+                for kind, count in zip(("server", "rack", "zone"), safety)}}}}
+
+
+def create_failover(altered_step=None, **fields):
+    """The first site writes "a" after a killed run, and the second site then writes "b"."""
+    def create_step(site_a, site_b, exit_status=0, message="", output='{"copied_bytes": 0}'):
+        return {"site_a": site_a, "site_b": site_b, "downloads": [], "change_count": 1,
+                "results": [{"exit_status": exit_status, "message": message, "output": output}]}
+
+    copied, later, conflicting = ({"a": f"1 {digest}"} for digest in "xyz")
+    failed_over = {**later, "b": "1 x"}
+    arguments = {
+        "first_copy": {"site_a": copied, "site_b": copied},
+        "last_run": {"site_a": later, "exit_status": -9},
+        "finish": {"site_b": later},
+        "before_failback": {"site_a": conflicting},
+        "dry_run": {"site_a": conflicting, "output": '[{"action": "conflict", "path": "a"}]'},
+        "snapshot": {"site_a": conflicting},
+        "plain_failback": {"site_a": conflicting, "exit_status": 1,
+                           "message": "someone else has written"},
+        "failback": {}, "last_failback": {}, "resumption": {}, "resumed_run": {}}
+    arguments.get(altered_step, {}).update(fields)
+    return {"steps": {name: create_step(**{"site_a": failed_over, "site_b": failed_over, **items})
+                      for name, items in arguments.items()}}
 
 
 def create_mirror(**tokens_by_path):
@@ -243,6 +316,52 @@ ALTERATIONS = [
     ("retention", "final /retention/file", {"outcome": "not_found"}),
     ("quota", "over quota", {"outcome": "ok"}),
     ("trash", "final /trash", {"outcome": "not_found"}),
+    ("no_hang", "slow read", {"timeout_ms": 100, "end": 307}),
+    ("no_hang", "slow read", {"kind": "mkdir", "end": 317}),
+    ("storage_classes", "encoding", {"exit_status": 75}),
+    ("mirror", "restart", {"end": 70}),
+    ("mirror", "later sync", {"downloads": [{"exit_status": None, "start": 91}]}),
+    ("margins", "second state", create_state(s0="0.1 3.1 6.1")),
+    ("margins", "second state", create_state(stripes=("c",))),
+    ("margins", "second state", create_state(stripes=("s",))),
+    ("margins", "second state", create_state(n="2.0 5.0")),
+    ("margins", "second state", create_state(n="2.0 2.1 8.0")),
+    ("margins", "second state", create_state(c17="0.2")),
+    ("margins", "second state", create_state(c17="8.0")),
+    ("margins", "second state", create_state(c17="")),
+    ("margins", "first state", create_state(unstored=("s1",))),
+    ("reported_margins", "first state", create_state(s0="0.1 3.1 6.1")),
+    ("reported_margins", "first state", create_state(n="2.0 2.1 8.0")),
+    ("reported_margins", "first state", create_state(n="0.0 1.0 2.0")),
+    ("reported_margins", "first state", create_state(safety=(3, 2, 1))),
+    ("reported_margins", "first state", create_state(unstored=("c7", "c8", "c9"))),
+    ("reported_margins", "silence", {"nodes": ["2.0"]}),
+    ("slow_server", "slow read", {"outcome": "refused", "message": "the cluster is overloaded"}),
+    ("slow_server", "slow read", {"outcome": "unknown"}),
+    ("slow_server", "slow read", {"end": 311.5}),
+    ("slow_server", "slow read", {"end": 325}),
+    ("slow_server", "slow status", {"faults": [{"server": "server5"}]}),
+    ("slow_server", "slow status", {"end": 321}),
+    ("restricted_keys", "restriction", {"outcome": "ok"}),
+    ("restricted_keys", "restriction", {"tokens": ["k1"]}),
+    ("restricted_keys", "final /restriction/file", {"tokens": ["k1", "k2"]}),
+    ("restricted_keys", "key creation", {"exit_status": 0}),
+    ("key_recovery", "recovery", {"files": {"a": "1 y"}}),
+    ("key_recovery", "recovery", {"files": {"b": "1 x"}}),
+    ("key_recovery", "recovery", {"results": [{"exit_status": 1}]}),
+    ("key_recovery", "recovery", {"results": [{"exit_status": None}], "is_required": False}),
+    ("failback", "failover", create_failover("finish", site_b={})),
+    ("failback", "failover", create_failover("finish", exit_status=1, message="not one instant")),
+    ("failback", "failover", create_failover("last_run", exit_status=-11)),
+    ("failback", "failover", create_failover("dry_run", output="[]")),
+    ("failback", "failover", create_failover("dry_run", site_a={})),
+    ("failback", "failover", create_failover("snapshot", site_a={})),
+    ("failback", "failover", create_failover("plain_failback", site_a={"a": "1 y", "b": "1 x"})),
+    ("failback", "failover", create_failover("failback", site_a={}, site_b={})),
+    ("failback", "failover", create_failover("last_failback", output='{"copied_bytes": 1}')),
+    ("failback", "failover", create_failover("resumption", message="someone else has written")),
+    ("failback", "failover", create_failover("resumed_run", site_b={})),
+    ("failback", "failover", create_failover("resumed_run", exit_status=75)),
 ]
 
 
@@ -256,6 +375,21 @@ def test_check_rejects_doctored_record(check_name, event_name, fields):
     record = create_record()
     record[event_name].update(fields)
     assert any(CHECKS[check_name](list(record.values())))
+
+
+def test_replica_that_a_fault_has_taken_lowers_no_margin():
+    record = create_record()
+    record["second state"].update(create_state(n="2.0 5.0"))
+    record["silence"].update(nodes=["8.0"], start=390, end=391)
+    assert not any(CHECKS["margins"](list(record.values())))
+
+
+def test_fault_after_a_move_lowers_no_margin():
+    record = create_record()
+    record["second state"].update(create_state(n="2.0 5.0"), unusable={"8.1": ["n"]})
+    assert any(CHECKS["margins"](list(record.values())))
+    record["silence"].update(nodes=["8.1"], start=403, end=404)
+    assert not any(CHECKS["margins"](list(record.values())))
 
 
 def test_failover_time_is_not_checked_across_an_outage_of_unknown_length():

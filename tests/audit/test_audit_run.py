@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 
-# The small layout has neither zones nor the cold class, and these two episodes need no decoding.
+# The small layout has neither zones nor the cold class. These two episodes need no decoding, and
+# make no server slow.
 OMITTED_LINES = ("cold_stripes", "zone_outage", "restore", "one copy", "conversions", "decoded",
-                 "deleted replicas")
+                 "deleted replicas", "slow_server")
 
 
 @pytest.mark.root

@@ -15,9 +15,11 @@ from .history import HistoryWriter
 from .interfaces import run_command
 from .local_cluster import DELETION_DELAY_SECONDS, run_program
 from .recorder import HEALTH_TIMEOUT_SECONDS, wait_until
+from .state_samples import record_state_sample
 
 BACKUP_INTERVAL_SECONDS = 5
-ENCODING_TIMEOUT_SECONDS = 30
+# The faults can leave several GiB to encode and convert, within the repair cap.
+ENCODING_TIMEOUT_SECONDS = 600
 
 
 @contextlib.contextmanager
@@ -43,6 +45,7 @@ class Administrator:
         self._environment = environment
         self._cluster = cluster
         self._history = HistoryWriter(environment.output_directory, "administrator")
+        self._state_history = HistoryWriter(environment.output_directory, "states")
         self._random = random.Random(f"{environment.seed}/administrator")
 
     def repeat_backups(self):
@@ -104,8 +107,13 @@ class Administrator:
 
     def _attempt_backup(self):
         master = self._random.choice(self._cluster.select_nodes(role="master"))
-        return self._run_step(
-            "backup", "master-state", "backup", self.backup_file, config=master.config_file)
+        start = time.monotonic()
+        if not self._run_step(
+                "backup", "master-state", "backup", self.backup_file, config=master.config_file):
+            return False
+        record_state_sample(self._environment, self._cluster, self._state_history, self.backup_file,
+                            start)
+        return True
 
     def _run_step(self, event_type, *arguments, config=None,
                   timeout_seconds=HEALTH_TIMEOUT_SECONDS):

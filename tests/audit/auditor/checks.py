@@ -6,16 +6,22 @@ import itertools
 import posixpath
 import signal
 
+from . import failover_checks, margins
 from .archive import COLD_DIRECTORIES, CONVERTED_DIRECTORIES
 from .history import INDEFINITE_OUTCOMES, group_events, select_events
-from .interfaces import CLIENT_TIMEOUT_SECONDS
+from .interfaces import CLIENT_PAUSE_SECONDS, CLIENT_TIMEOUT_SECONDS
 from .linearizability import find_unexplained_operation
 from .redundancy import Redundancy
 from .tree_history import TreeHistory
 
 FAILOVER_LIMIT_SECONDS = 15
 # The timeout applies to time without progress, and an operation has up to four steps.
-LATENCY_LIMIT_SECONDS = 4 * CLIENT_TIMEOUT_SECONDS
+MAX_STEP_COUNT = 4
+LATENCY_LIMIT_SECONDS = MAX_STEP_COUNT * CLIENT_TIMEOUT_SECONDS
+# Each is one request of the library. A command can look up its paths first.
+SINGLE_REQUEST_KINDS = ("mkdir", "remove", "purge", "rename", "rename_over", "undelete")
+# For starting a process and waiting for a CPU.
+SCHEDULING_ALLOWANCE_SECONDS = 5
 # Time that the masters get to notice that a server has returned.
 RETURN_LIMIT_SECONDS = 15
 RETRYABLE_EXIT_STATUS = 75
@@ -25,6 +31,7 @@ POSSIBLY_COLD_DIRECTORIES = {*COLD_DIRECTORIES, *CONVERTED_DIRECTORIES, "trash"}
 READS = ("read", "reread")
 APPENDS = ("append", "append_record")
 LOGS = ("records", "stream")
+DEFINITE_OUTCOMES = ("ok", "denied", "exists", "not_found")
 NO_EFFECT_OUTCOMES = ("refused", "denied", "exists", "not_found")
 
 
@@ -296,6 +303,8 @@ def check_storage_classes(events):
         for extent in audit["extents"]:
             if not any(f"/{name}/" in extent["path"] for name in directories):
                 yield require(not extent["has_one_copy"], "standard file has one copy:", extent)
+    for wait in select_events(events, "encoding"):
+        yield require(wait["exit_status"] == 0, "wait-healthy --encoded did not succeed:", wait)
     for directory in select_events(events, "encoded_directory"):
         yield require(directory["bytes_without_parity"] == 0 and (
             directory["rule"].startswith("cold") or directory["usage"]["cold_bytes"] == 0),
@@ -317,6 +326,62 @@ def check_no_false_report(events):
                     redundancy.is_readable(extent, stopped_racks.union(failed_racks))
                     for failed_racks in failures for extent in extents),
                 "the running racks do not survive the reported failures:", report)
+
+
+def check_margins(events):
+    """No trim, move, reduction, replacement or deletion lowers what a chunk in use survives."""
+    faults = margins.FaultRecord(events)
+    for first, second, chunk_ids in margins.list_sample_pairs(events):
+        interval = f"from {first['start']:.1f} to {second['end']:.1f}"
+        for chunk_id, failures, evidence in margins.compare_margins(
+                faults, first, second, chunk_ids):
+            yield require(not failures, f"chunk_id={chunk_id} has lost a margin {interval}:",
+                          failures, *evidence)
+        replicas = margins.list_unstored_replicas(faults, first, second)
+        yield require(not replicas, f"good replicas have no file {interval}:", replicas)
+
+
+def check_reported_margins(events):
+    faults = margins.FaultRecord(events)
+    for first, second, chunk_ids in margins.list_sample_pairs(events):
+        if first["status"]:
+            for failure, chunk in margins.compare_report(faults, first, second, chunk_ids):
+                yield require(chunk is None, f"the disks do not survive failure={failure}:", chunk,
+                              first["status"])
+
+
+def is_refused_for_other_clients(operation, bursts):
+    """A concurrent writer fails a replacement, and a burst overloads the cluster."""
+    return operation["outcome"] == "refused" and (
+        "has changed" in operation["message"] or "overloaded" in operation["message"] and any(
+            burst["start"] < operation["end"] and operation["start"] < burst["end"]
+            for burst in bursts))
+
+
+def check_slow_server(events):
+    """Clients with the full timeout get answers within it, and `status` names the server."""
+    bursts = select_events(events, kind="burst")
+    for fault in select_events(events, "fault", is_slow=True):
+        for operation in select_events(events, interface=("library", "cli"),
+                                       timeout_ms=CLIENT_TIMEOUT_SECONDS * 1000):
+            if (fault["start"] < operation["start"] < fault["end"] and operation["kind"] != "burst"
+                    and "pause_after_seconds" not in operation
+                    # The second cluster has faults of its own.
+                    and operation.get("identity") != "site_b"):
+                # An operation that outlasts the fault can meet the next one.
+                is_answered = (
+                    fault["end"] < operation["end"] or operation["outcome"] in DEFINITE_OUTCOMES
+                    or is_refused_for_other_clients(operation, bursts))
+                seconds = min(operation["end"], fault["end"]) - operation["start"]
+                yield require(
+                    seconds <= CLIENT_TIMEOUT_SECONDS and is_answered,
+                    f"operation failed or took {seconds:.1f} s beside kind={fault['kind']}:",
+                    operation)
+        named_servers = {
+            item["server"] for status in select_events(events, "status")
+            for item in status.get("faults", ()) if fault["start"] < status["end"] < fault["end"]}
+        yield require(named_servers.issuperset(fault["nodes"]),
+                      "status did not name the server:", fault)
 
 
 def check_zone_outage(events):
@@ -349,6 +414,7 @@ def check_restore(events):
 
 def check_mirror(events):
     tree = TreeHistory(select_events(events, "tree_change"))
+    restarts = select_events(events, "destination_restart")
     for run in select_events(events, "sync"):
         exit_statuses = {0} if run.get("is_required") else {0, 1, RETRYABLE_EXIT_STATUS}
         if run["fault"] == "kill":
@@ -357,6 +423,13 @@ def check_mirror(events):
             run["exit_status"] in exit_statuses and run["files"] is not None
             and "someone else has written" not in run["message"],
             "sync hung, crashed, or left an unusable destination:", run)
+        for download in run["downloads"]:
+            yield require(
+                download["exit_status"] == 0 or (
+                    download["exit_status"] in (1, RETRYABLE_EXIT_STATUS) and any(
+                        0 <= download["start"] - restart["end"] <= FAILOVER_LIMIT_SECONDS
+                        for restart in restarts)),
+                "download of the mirror hung, or failed without a recent restart:", download)
         if run["files"] is None:
             continue
         for path, blocks in run["files"].items():
@@ -367,6 +440,28 @@ def check_mirror(events):
             files = {path: blocks["tokens"] for path, blocks in run["files"].items()}
             yield require(tree.has_state(files, run["start"], run["end"]),
                           "destination equals no instant of the run:", run)
+
+
+def require_normal_exits(results, path):
+    for result in results:
+        yield require(result["exit_status"] in (0, 1, RETRYABLE_EXIT_STATUS),
+                      f"command hung or crashed for path={path}:", result)
+
+
+def check_failback(events):
+    for event in select_events(events, "failover"):
+        steps, path = event["steps"], event["path"]
+        for name, step in steps.items():
+            results = [result for result in step["results"]
+                       if (name, result["exit_status"]) != ("last_run", -signal.SIGKILL)]
+            yield from require_normal_exits(results + step["downloads"], path)
+        for compare_steps in (failover_checks.compare_copies, failover_checks.compare_failover,
+                              failover_checks.compare_failback):
+            for condition, description in compare_steps(steps):
+                yield require(condition, f"{description}: path={path}")
+        if event["is_required"]:
+            yield require(failover_checks.has_succeeded(steps, "resumed_run"),
+                          "round without a fault stopped:", path, *list(steps.items())[-1:])
 
 
 def check_no_reported_loss(events):
@@ -389,18 +484,31 @@ def check_no_false_death(events):
                       "a server without a fault is dead:", status)
 
 
+def get_latency_limit(operation):
+    """An operation of S3 or a mount is several calls, and one of a burst waits for the others."""
+    if (operation["interface"] not in ("library", "cli") or operation["kind"] == "burst"
+            or "timeout_ms" not in operation):
+        return LATENCY_LIMIT_SECONDS
+    step_count = MAX_STEP_COUNT
+    if operation["kind"] in SINGLE_REQUEST_KINDS:
+        step_count = 1 if operation["interface"] == "library" else 2
+    pause_seconds = CLIENT_PAUSE_SECONDS if "pause_after_seconds" in operation else 0
+    return min(LATENCY_LIMIT_SECONDS, step_count * operation["timeout_ms"] / 1000 + pause_seconds
+               + SCHEDULING_ALLOWANCE_SECONDS)
+
+
 def check_no_hang(events):
     for operation in select_events(events):
         seconds = operation["end"] - operation["start"]
         if "results" in operation:
             seconds = max(result["seconds"] for result in operation["results"])
-        yield require(seconds <= LATENCY_LIMIT_SECONDS and operation["outcome"] != "hang",
+        yield require(seconds <= get_latency_limit(operation) and operation["outcome"] != "hang",
                       f"operation took {seconds:.1f} s:", operation)
 
 
 def check_documented_errors(events):
     for operation in select_events(events):
-        is_forbidden = operation["workload"] in ("isolation", "retention", "quota")
+        is_forbidden = operation["workload"] in ("isolation", "retention", "quota", "restriction")
         outcomes = ("undocumented",) if is_forbidden else ("undocumented", "denied")
         failures = [item for item in operation.get("results", [operation])
                     if item["outcome"] in outcomes]
@@ -431,6 +539,25 @@ def check_retention(events):
     return require_protection(events, "retention")
 
 
+def check_restricted_keys(events):
+    yield from require_protection(events, "restriction")
+    for command in select_events(events, "forbidden_command"):
+        yield require(command["exit_status"] in (1, RETRYABLE_EXIT_STATUS),
+                      "restricted key was not refused:", command)
+
+
+def check_key_recovery(events):
+    """Files that only the attacker has had may stay, so other paths are not compared."""
+    for recovery in select_events(events, "recovery"):
+        results, files = recovery["results"], recovery["files"]
+        yield from require_normal_exits(results + recovery["downloads"], recovery["path"])
+        if results[-1]["exit_status"] == 0 and files is not None:
+            missing_files = recovery["expected_files"].items() - files.items()
+            yield require(not missing_files, "recovery did not restore:", missing_files, recovery)
+        else:
+            yield require(not recovery["is_required"], "recovery without a fault failed:", results)
+
+
 def check_quota(events):
     used_bytes = 0
     for run in select_events(events, "run"):
@@ -455,5 +582,7 @@ CHECKS = {
         check_documented_errors, check_no_crash, check_team_isolation, check_retention,
         check_quota, check_trash, check_transfers, check_no_false_report, check_wide_files,
         check_parity_stripes, check_cold_stripes, check_offline_read, check_storage_classes,
-        check_zone_outage, check_restore, check_mirror, check_no_reported_loss)
+        check_zone_outage, check_restore, check_mirror, check_no_reported_loss, check_margins,
+        check_reported_margins, check_slow_server, check_restricted_keys, check_key_recovery,
+        check_failback)
 }

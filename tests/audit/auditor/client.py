@@ -87,7 +87,7 @@ class Client:
             reply.update(content.decode_blocks(reply.pop("data")))
         return self.history.write_event(
             "operation", workload=workload, interface=interface.name, identity=identity, size=size,
-            start=start, end=end, **request, **reply)
+            timeout_ms=self._timeout_ms, start=start, end=end, **request, **reply)
 
     def execute_until_answered(self, *arguments, attempt_count=6, **fields):
         for _ in range(attempt_count):
@@ -96,6 +96,11 @@ class Client:
                 break
             time.sleep(1)
         return event
+
+    def close(self):
+        for interface in itertools.chain(*self._interfaces.values()):
+            if isinstance(interface, interfaces.Library):
+                interface.close()
 
     def _get_interfaces(self, identity):
         if identity not in self._interfaces:

@@ -22,10 +22,12 @@ from .client import Client
 from .disk_audit import read_replicas
 from .local_cluster import DEAD_TIMEOUT_SECONDS, run_program
 from .recorder import HEALTH_TIMEOUT_SECONDS, is_healthy, wait_until
+from .slow_faults import SLOW_FAULTS
 from .workloads import FAULTY_MOUNT_GROUP_ID, get_status
 
 CLOCK_OFFSETS_SECONDS = (120, 7200, 30 * 86400)
 CORRUPTED_REPLICA_COUNT = 20
+SLOW_FAULT_SECONDS = 20
 # The default chunkserver.disk_reserve of these disks is about half of the last value.
 FREE_BYTES_OF_FULL_DISKS = (0, 20 << 20, 220 << 20)
 
@@ -46,6 +48,11 @@ def has_complete_stripes(status):
     return status["cold"]["min_margin"] is None and status["cold"]["crowded_stripes"] == 0
 
 
+def list_archive_paths(chunks):
+    """Omits the wide files, whose writes the checks of objects do not know."""
+    return sorted({chunk["path"] for chunk in chunks if "/archive/" in chunk["path"]})
+
+
 class FaultInjector:
     def __init__(self, environment, cluster, history):
         self._environment = environment
@@ -54,6 +61,7 @@ class FaultInjector:
         self._random = random.Random(environment.seed)
         self._client = Client(environment, "degraded")
         self._leader_name = None
+        self._slow_kinds = itertools.cycle(SLOW_FAULTS)
         # The time, node and replica paths of corruption that the scrubber may not have found yet.
         self._corruption = None
 
@@ -78,7 +86,8 @@ class FaultInjector:
         episodes = (
             self._run_cluster_power_cut, self._run_rack_loss, self._run_leader_faults,
             self._run_node_faults, self._run_disk_replacement, self._run_leader_faults,
-            self._run_rack_power_cut, self._run_holder_destruction, self._run_full_disks)
+            self._run_rack_power_cut, self._run_holder_destruction, self._run_full_disks,
+            self._run_slow_server, self._run_slow_server)
         if self._cluster.layout.has_cold_class:
             episodes = (self._run_holder_destruction, self._run_conversion_fault,
                         self._run_domain_destruction, self._run_conversion_fault,
@@ -274,6 +283,26 @@ class FaultInjector:
                 filler.unlink()
                 run_program("sync", "--file-system", filler.parent)
 
+    def _run_slow_server(self):
+        """Without another fault, reads files that the server holds, and writes new ones."""
+        if not self._wait_for_stripes():
+            return
+        chunks = self._locate_chunks("archive/standard", replica_count=3)
+        chunks += self._locate_cold_chunks()
+        servers = self._cluster.select_nodes(role="chunkserver")
+        (node,) = self._choose_holders(servers, chunks, 1) or self._random.sample(servers, 1)
+        paths = list_archive_paths(chunk for chunk in chunks if node.name in chunk["servers"])
+        kind = next(self._slow_kinds)
+        with self._record_fault(kind, [node], is_slow=True), SLOW_FAULTS[kind](node):
+            deadline = time.monotonic() + SLOW_FAULT_SECONDS
+            while time.monotonic() < deadline:
+                new_path = f"{self._client.root}/object/{self._client.create_token()}"
+                self._client.execute("object", "create", new_path, 8 << 20, group=new_path)
+                for path in (new_path, *self._random.sample(paths, min(2, len(paths)))):
+                    self._client.execute("object", "read", path, group=path)
+                self._client.execute("object", "purge", new_path, group=new_path)
+                time.sleep(0.5)
+
     # Faults. Each context manager removes its fault on exit.
 
     def _choose_fault(self, node):
@@ -391,7 +420,7 @@ class FaultInjector:
     def _destroy_replicas(self, kind, nodes, chunks):
         """Reads affected files while the servers are down, and restarts those without `chunks`."""
         names = {node.name for node in nodes}
-        paths = sorted({chunk["path"] for chunk in chunks if chunk["servers"] <= names})
+        paths = list_archive_paths(chunk for chunk in chunks if chunk["servers"] <= names)
         with self._record_fault(kind, nodes):
             self._cluster.kill_nodes(nodes)
             self._delete_replicas(nodes, chunks)

@@ -58,7 +58,7 @@ class CommandLine:
         "nothing was stored": "refused",
         "no such file": "not_found", "has no entry": "not_found", "already exists": "exists",
         "permission denied": "denied", "retention lock": "denied", "quota": "denied",
-        "revoked": "denied",
+        "revoked": "denied", "does not exist": "not_found",
     }
     kinds = tuple(ARGUMENTS)
 
@@ -120,6 +120,12 @@ class Library:
         reply = json.loads(line)
         output = process.stdout.read(reply.pop("size"))
         return {**reply, "data": output} if request["kind"] in ("read", "reread") else reply
+
+    def close(self):
+        if self._process is not None:
+            self._process.kill()
+            self._process.communicate()
+            self._process = None
 
 
 class S3:

@@ -2,22 +2,20 @@
 
 import json
 import random
-import subprocess
 import tempfile
 import time
-from pathlib import Path
 
 from . import content
 from .history import HistoryWriter
-from .interfaces import run_command
+from .interfaces import HANG_TIMEOUT_SECONDS, run_command
 from .local_cluster import run_program
 from .transfers import start_command, wait_for_result
+from .tree_changes import download_tree
 
 # "late_power_cut" follows the run, whose result must therefore be on stable storage.
 FAULTS = (None, None, None, "kill", "kill", "node_kill", "power_cut", "late_power_cut")
-MAX_DOWNLOAD_ATTEMPT_COUNT = 5
 # A run can start over eight times, and each attempt can copy 20 MB at the limit of 1 MB/s.
-SYNC_TIMEOUT_SECONDS = 200
+LIMITED_SYNC_TIMEOUT_SECONDS = 200
 
 
 class MirrorRounds:
@@ -49,15 +47,19 @@ class MirrorRounds:
             if fault in ("kill", "node_kill", "power_cut"):
                 time.sleep(self._random.expovariate(1 / 0.3))
                 self._inject_fault(fault, process)
-            result = wait_for_result(process, SYNC_TIMEOUT_SECONDS)
+            result = wait_for_result(process, (
+                LIMITED_SYNC_TIMEOUT_SECONDS if "--bwlimit" in options else HANG_TIMEOUT_SECONDS))
             end = time.monotonic()
             output.seek(0)
             summary = json.load(output) if result["exit_status"] == 0 else None
         if fault == "late_power_cut":
             self._inject_fault(fault, process)
+        downloads, files = download_tree(
+            self._environment, "destination", f"/{self._environment.team}", content.decode_blocks)
+        files = files and {path.removeprefix("mirror/"): blocks for path, blocks in files.items()}
         self._history.write_event(
-            "sync", start=start, end=end, fault=fault, summary=summary,
-            files=self._read_destination(), **result, **fields)
+            "sync", start=start, end=end, fault=fault, summary=summary, downloads=downloads,
+            files=files, **result, **fields)
 
     def _inject_fault(self, fault, process):
         if fault == "kill":
@@ -67,18 +69,5 @@ class MirrorRounds:
         else:
             self._destination.cut_power(self._destination.racks)
         self._destination.start_nodes(self._destination.nodes)
-
-    def _read_destination(self):
-        """Maps the relative path of each file to its blocks. Returns None after repeated errors."""
-        for _ in range(MAX_DOWNLOAD_ATTEMPT_COUNT):
-            with tempfile.TemporaryDirectory(dir=self._environment.private_directory) as directory:
-                try:
-                    process = run_command(self._environment.binary, self._config, "get", "-r",
-                                          f"/{self._environment.team}/.", directory)
-                except subprocess.TimeoutExpired:
-                    continue
-                if process.returncode == 0:
-                    root = Path(directory, "mirror")
-                    return {str(path.relative_to(root)): content.decode_blocks(path.read_bytes())
-                            for path in root.rglob("*") if path.is_file()}
-        return None
+        if fault != "kill":
+            self._history.write_event("destination_restart")

@@ -11,14 +11,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import archive, interfaces, mirror_writer, transfers, wide_files, workloads
+from . import archive, interfaces, mirror_writer, restricted_keys, transfers, wide_files, workloads
 from .client import Client
 from .history import HistoryWriter, load_events, select_events
 
 DIRECTORIES = (
     "namespace", "register", "records", "snapshot", "object", "stream", "trash", "probe", "burst",
-    "isolation", "retention", "temporary", "transfer", "wide", "mirror", "archive",
-    *archive.DIRECTORIES,
+    "isolation", "retention", "temporary", "transfer", "wide", "mirror", "archive", "restriction",
+    "attack", *archive.DIRECTORIES,
 )
 HEALTH_TIMEOUT_SECONDS = 180
 # Of stopping a library client in the middle of an operation.
@@ -63,6 +63,10 @@ def create_teams(environment):
     (owner,) = json.loads(run_setup_command(environment, "team", "list", team, "--json"))
     newest_key_id = str(max(map(int, owner["key_ids"])))
     run_setup_command(environment, "team", "key", "revoke", team, "--id", newest_key_id)
+    for identity, options in restricted_keys.KEY_OPTIONS.items():
+        run_setup_command(
+            environment, "team", "key", "create", team, "--client-config",
+            environment.get_config(identity), *(option.format(team=team) for option in options))
 
 
 def create_files(environment, duration_seconds):
@@ -84,7 +88,7 @@ def create_files(environment, duration_seconds):
         execute("namespace", "create", f"{directory}/anchor", 100, group=directory)
         execute("register", "create", register, workloads.REGISTER_SIZE, group=register)
         execute("records", "append", records, 100)
-    for rule in ("isolation", "retention"):
+    for rule in ("isolation", "retention", "restriction"):
         execute("protected", "create", f"{client.root}/{rule}/file", 5000)
     run_setup_command(environment, "lock", f"{client.root}/retention/file", "--for", "1d")
 
@@ -170,6 +174,7 @@ def record_workloads(environment, duration_seconds, has_faulty_mount=False):
             (wide_files.run_wide_files, environment, Client(environment, "wide")),
             (archive.run_archive, Client(environment, "archive"), archive_paths),
             (mirror_writer.run_mirror_writer, Client(environment, "mirror")),
+            (restricted_keys.run_restricted_keys, environment, Client(environment, "keys")),
             (workloads.run_status_monitor, environment,
              HistoryWriter(environment.output_directory, "status")),
             (workloads.run_load_monitor, HistoryWriter(environment.output_directory, "load")),

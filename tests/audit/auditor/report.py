@@ -36,6 +36,11 @@ def count_triggers(events):
         "successful runs of sync": len(runs),
         "of which concurrent with a change": sum(
             any(run["start"] < change["start"] < run["end"] for change in changes) for run in runs),
+        "attacks that were undone": sum(
+            recovery["results"][-1]["exit_status"] == 0
+            for recovery in select_events(events, "recovery")),
+        "completed failbacks": sum(
+            "resumed_run" in event["steps"] for event in select_events(events, "failover")),
     }
 
 
@@ -51,6 +56,9 @@ def describe_run(events):
     gap = max((second["end"] - first["end"] for first, second in itertools.pairwise(probes)),
               default=0)
     yield f"longest interval without a namespace change, including outages: {gap:.1f} s"
+    repairs = select_events(events, "repair")
+    seconds = max((repair["end"] - repair["start"] for repair in repairs), default=0)
+    yield f"longest wait for redundancy: {seconds:.1f} s"
     dead = {name for status in select_events(events, "status") for name in status["dead_servers"]}
     yield f"servers that were reported dead: {', '.join(sorted(dead)) or 'none'}"
     layouts = group_events(select_events(events, "wide_layout"), "path").values()

@@ -178,7 +178,7 @@ def run_status_monitor(environment, history, deadline):
             history.write_event(
                 "status", dead_servers=dead,
                 **{key: status[key] for key in (
-                    "leader", "chunks", "scrub", "freeze_reason", "parity", "cold")})
+                    "leader", "chunks", "scrub", "freeze_reason", "parity", "cold", "faults")})
         time.sleep(1)
 
 
