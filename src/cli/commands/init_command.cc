@@ -25,16 +25,28 @@ void PrintNodeNames(const std::string& change, const std::vector<std::string>& n
   PrintLine("  " + next_step);
 }
 
-void PrintChanges(const DeploymentChanges& changes, const std::filesystem::path& directory) {
+void PrintChanges(const DeploymentChanges& changes, const std::filesystem::path& directory,
+                  bool are_masters_lost) {
   const std::string copy_step =
       absl::StrCat("Copy ", (directory / "hosts/HOST/*").string(), " to /etc/rackfs on each host");
-  PrintNodeNames("Added", changes.added_nodes,
-                 copy_step + ", run `rackfs format` for each node, and start it.");
-  PrintNodeNames("Changed", changes.changed_nodes,
-                 copy_step + ", and restart the nodes one rack at a time.");
-  PrintNodeNames(
-      "Removed", changes.removed_nodes,
-      "Keep each running until `rackfs drain` or `rackfs replace-master` has succeeded.");
+  if (are_masters_lost) {
+    PrintNodeNames("Added", changes.added_nodes,
+                   copy_step +
+                       ". Run `rackfs master-state restore` or `recover` for one master and "
+                       "`rackfs format` for the other nodes, and start them.");
+    PrintNodeNames("Changed", changes.changed_nodes,
+                   copy_step + ", and leave the chunkservers running.");
+    PrintNodeNames("Removed", changes.removed_nodes,
+                   "Keep the removed masters from starting again.");
+  } else {
+    PrintNodeNames("Added", changes.added_nodes,
+                   copy_step + ", run `rackfs format` for each node, and start it.");
+    PrintNodeNames("Changed", changes.changed_nodes,
+                   copy_step + ", and restart the nodes one rack at a time.");
+    PrintNodeNames(
+        "Removed", changes.removed_nodes,
+        "Keep each running until `rackfs drain` or `rackfs replace-master` has succeeded.");
+  }
   PrintLine("To administer the cluster: export RACKFS_CONFIG=" +
             QuoteShellWord(std::filesystem::absolute(directory / "client.toml")));
 }
@@ -54,7 +66,7 @@ absl::Status InitializeDeployment(const std::string& topology_path, const std::s
                {"changed", changes.changed_nodes},
                {"removed", changes.removed_nodes}});
   } else {
-    PrintChanges(changes, directory);
+    PrintChanges(changes, directory, are_masters_lost);
   }
   return absl::OkStatus();
 }

@@ -51,7 +51,7 @@ absl::Status CheckAdmitsCommands(RestoreState state) {
     case RestoreState::kMigrating:
       return MakeRefusal(
           "the cluster has not reached feature level 4 yet; upgrade or stop the masters and "
-          "chunkservers of releases before 0.3.0, which the log of the leader names");
+          "chunkservers of releases before 0.4.0, which the log of the leader names");
     case RestoreState::kFrozen:
     case RestoreState::kRestored:
     case RestoreState::kServing:

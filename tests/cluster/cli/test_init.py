@@ -214,8 +214,10 @@ def test_replacement_of_all_masters_needs_the_flag_for_their_loss(tmp_path):
 
     assert "--masters-lost" in result.stderr.decode()
     assert read_files(tmp_path) == previous_files
-    CommandLine().run_command("init", tmp_path / "topology.toml", tmp_path / "output",
-                              "--masters-lost")
+    output = CommandLine().run_command("init", tmp_path / "topology.toml", tmp_path / "output",
+                                       "--masters-lost")
+    assert b"master-state restore" in output
+    assert b"Keep each running" not in output
     assert (tmp_path / "output/hosts/store51/new-master5.toml").exists()
 
 
