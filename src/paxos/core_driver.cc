@@ -52,8 +52,8 @@ Task<absl::StatusOr<wire::ConsensusReply>> CoreDriver::HandleRequest(wire::Conse
 }
 
 // This master had an empty disk when it became a member of the sender's group, so a lower epoch
-// shows an old disk. Only a server quorum shows that the acceptance has succeeded. The sender can
-// find one after the servers that this disk knows have been replaced.
+// shows an old disk. The epoch alone does not show that the acceptance has succeeded. The sender
+// can prove that even after the servers that this disk knows have been replaced.
 void CoreDriver::RestartIfSuperseded(uint64_t sender_epoch, uint64_t accepted_epoch) {
   const Ballot ballot = core_.GetAcceptor().GetPromisedBallot();
   if (sender_epoch <= GetRestoreEpoch(ballot) || core_.GetAcceptor().GetLog().GetLastIndex() == 0 ||

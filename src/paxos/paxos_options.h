@@ -40,7 +40,7 @@ struct PaxosOptions {
   // The epoch of a later restore whose acceptance is proved, or zero. A master that such a group
   // addresses as its member calls `request_restart` to join it.
   std::function<uint64_t()> get_superseding_epoch = [] { return 0; };
-  // The epoch of this master's own restore once a server quorum has proved its acceptance, or zero.
+  // The epoch of this master's own restore once its acceptance is proved, or zero.
   // It has the same effect on the members that this master addresses.
   std::function<uint64_t()> get_accepted_epoch = [] { return 0; };
   // While this returns true, neither the size of the log nor time causes a snapshot.

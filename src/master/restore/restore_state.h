@@ -62,7 +62,7 @@ struct RestoreEvidence {
   bool is_superseded = false;
   // The restore epoch of a newer group whose stamps a server quorum has reported, or zero.
   uint64_t superseding_epoch = 0;
-  // The restore epoch of this group once a server quorum has reported its stamps, or zero.
+  // The restore epoch of this group once its acceptance is proved to have succeeded, or zero.
   uint64_t accepted_epoch = 0;
 };
 

@@ -16,12 +16,14 @@ def kill_nodes(cluster, **fields):
     wait_until(lambda: all(node.pid is None for node in cluster.get_nodes(**fields)))
 
 
-@pytest.mark.parametrize("rack_count", [4, 5])
-def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(cluster, rack_count):
+@pytest.mark.parametrize("rack_count, has_old_server_disk", [(4, False), (5, False), (4, True)])
+def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(
+        cluster, rack_count, has_old_server_disk):
     cluster.start_nodes(f"--racks={rack_count}", "--chunkservers-per-rack=1")
     survivor, faulty, absent, *others = cluster.get_nodes(role="master")
+    old_nodes = cluster.get_nodes(rack=faulty.rack) if has_old_server_disk else [faulty]
     cluster.stop_nodes()
-    save_disks([faulty])
+    save_disks(old_nodes)
     empty_data_directories([faulty, absent, *others])
     cluster.run_command("master-state", "recover", "--uncommitted=keep",
                         "--config", survivor.config_file)
@@ -30,7 +32,7 @@ def test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery(c
     cluster.write_file("/file", b"content")
     cluster.run_command("wait-healthy")
     kill_nodes(cluster)
-    roll_back_disks([faulty])
+    roll_back_disks(old_nodes)
 
     start_nodes_except(cluster, cluster.get_nodes(rack=absent.rack))
 

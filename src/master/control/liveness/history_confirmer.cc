@@ -131,9 +131,21 @@ void HistoryConfirmer::UpdateAcceptedEpoch() {
   // Another restore, which chunkservers obey, can have the epoch of a pending one.
   if (evidence.is_superseded || master_.GetClusterState().GetRestoreEpoch() != epoch) {
     evidence.accepted_epoch = 0;
-  } else if (evidence.accepted_epoch != epoch && HasQuorumOfRestore(ListReports(), epoch)) {
+  } else if (evidence.accepted_epoch != epoch && IsRestoreAccepted(epoch)) {
     evidence.accepted_epoch = epoch;
   }
+}
+
+bool HistoryConfirmer::IsRestoreAccepted(uint64_t restore_epoch) const {
+  const Reports reports = ListReports();
+  if (HasQuorumOfRestore(reports, restore_epoch)) return true;
+  // Beside a lost rack, one old or empty disk can leave too few stamps. A new epoch makes all disks
+  // unreconciled, and only a leader whose acceptance has succeeded reconciles one.
+  const auto has_epoch = [&](const Report& report) {
+    return GetStampRestoreEpoch(*report.heartbeat) == restore_epoch;
+  };
+  return std::ranges::any_of(reports, has_epoch) &&
+         HasReconciledDisk(master_.GetClusterState().GetServers());
 }
 
 bool HistoryConfirmer::HasQuorumOfRestore(Reports reports, uint64_t restore_epoch) const {

@@ -72,6 +72,8 @@ class HistoryConfirmer {
   bool HasWitness(const Reports& reports) const;
   void UpdateConfirmation(LeaderTerm* term);
   void UpdateAcceptedEpoch();
+  // Requires that the state has started the epoch of that restore.
+  bool IsRestoreAccepted(uint64_t restore_epoch) const;
   // Unlike IsQuorum(), counts reports of any age, because an acceptance stays one.
   bool HasQuorumOfRestore(Reports reports, uint64_t restore_epoch) const;
   // True if every member or a server quorum has stored the ballot of `term`.

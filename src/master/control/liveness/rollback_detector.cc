@@ -54,13 +54,15 @@ std::string FindStampConflict(const proto::LeaderStamp& stamp, const ClusterStat
                          stamp.applied_log_index(), ballot.boot_id, *entry_boot_id);
 }
 
-bool HasUsedServer(const ClusterState& state) {
-  if (state.GetChunks().GetChunkCount() > 0) return true;
-  const ServerTable& servers = state.GetServers();
+bool HasReconciledDisk(const ServerTable& servers) {
   for (DiskIndex disk = 0; disk < servers.GetDiskCount(); ++disk) {
     if (servers.GetDisk(disk).is_reconciled) return true;
   }
   return false;
+}
+
+bool HasUsedServer(const ClusterState& state) {
+  return state.GetChunks().GetChunkCount() > 0 || HasReconciledDisk(state.GetServers());
 }
 
 RollbackDetector::RollbackDetector(LeaderContext& context) : context_(context) {

@@ -37,6 +37,8 @@ std::optional<ServerIndex> FindKnownServer(const ServerTable& servers, const Rep
   return FindServerByDisk(servers, report);
 }
 
+bool HasReconciledDisk(const ServerTable& servers);
+
 // True if `state` shows that some disk has been reconciled or has received a chunk.
 bool HasUsedServer(const ClusterState& state);
 
