@@ -1,7 +1,9 @@
 """`rackfs sync` beside other writers of the destination, and its interruption at each stage."""
 
 import contextlib
+import itertools
 import os
+import re
 import signal
 import subprocess
 import time
@@ -14,6 +16,7 @@ from cluster_removal import remove_cluster
 from local_cluster import (COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, LocalCluster, generate_bytes,
                            wait_until)
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
+from traced_commands import TracedCommands
 
 
 @pytest.fixture(scope="module")
@@ -355,6 +358,37 @@ def test_superseded_run_does_not_undo_a_later_one(mirror):
     assert wait_for_error(process) == (0, "")
     mirror.check_equal_trees()
     assert mirror.list_trashed_paths() == ["index"]
+
+
+@pytest.mark.long
+def test_run_that_is_suspended_before_any_request_does_not_undo_a_later_one(mirror, tmp_path):
+    """Covers the requests between the instant of the source and the first change of the state."""
+    def get_state():
+        return mirror.destination.get_report("stat", mirror.destination_path)["attributes"]
+
+    mirror.write_source_files({"ledger": b"0"})
+    mirror.run_sync("--delete")
+    for request_count in itertools.count(1):
+        mirror.write_source_files({"ledger": b"earlier"})
+        state = get_state()
+        trace_file = tmp_path / f"trace-{request_count}"
+        trace_file.touch()
+        with TracedCommands(mirror.source, trace_file) as commands:
+            process = commands.start_command(["sendmsg,sendto:delay_enter=20ms"], *mirror.arguments,
+                                             "--delete", "--timeout=10m")
+            deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+            while (len(re.findall(r"\bsend\w+\(", trace_file.read_text())) < request_count
+                   and process.poll() is None and time.monotonic() < deadline):
+                time.sleep(0.002)
+            process.send_signal(signal.SIGSTOP)
+            has_started = get_state() != state
+            mirror.write_source_files({"ledger": b"later %d" % request_count})
+            mirror.run_sync("--delete")
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(COMMAND_TIMEOUT_SECONDS) == 0
+        assert read_destination(mirror) == {"ledger": b"later %d" % request_count}
+        if has_started:
+            break
 
 
 def test_destination_keeps_its_instant_until_all_content_has_arrived(mirror):
