@@ -12,4 +12,7 @@
 
 **Cost.** A tree whose paths have all changed needs two runs.
 
-**Still open.** A smaller deletion looks like the rotation of a directory.
+**Still open.** A smaller deletion looks like the rotation of a directory: `test_wrong_source_deletes_no_small_directory`.
+
+**Failed attempt.** Without the minimum of ten files, that test passed, and ordinary tests of `--delete` failed, as would every job that mirrors a directory with one dated dump.
+The two cases have the same trees, so only a record of the source could tell them apart, which a local destination cannot hold without a further file.

@@ -8,3 +8,5 @@
 | An identical second recovery moved a file back to a directory that was created after the recovery time | The first had restored an original into that directory, which then counted as an original too | A renamed directory counts as one only if an original belongs below its earlier path | `test_repetition_undoes_no_rename_of_a_later_directory` |
 
 **Cost.** At level 5, an undeleted file is charged about 420 bytes of the masters' memory until its next change, which is less than in the trash.
+
+**Regression.** A model that tested the first fix found that the recovery then replaced a key's version that the owner had undeleted. That version now ranks above the key's others (`test_undeleted_version_of_a_key_stays`).

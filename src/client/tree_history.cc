@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include <absl/functional/function_ref.h>
@@ -167,10 +168,13 @@ class HistoryReader {
     const proto::LinkHistory& link_history = file.link_history();
     const int first_index = FindFirstPeriod(link_history);
     // The owner has selected this version, so it counts as the newest.
-    const bool is_undeleted = !is_original && !link_history.periods().empty() &&
-                              link_history.periods().rbegin()->recovery_time_unix_ms() == 0;
+    version.is_undeleted =
+        !is_original &&
+        std::ranges::any_of(
+            link_history.periods() | std::views::drop(std::max(first_index - 1, 0)),
+            [](const Period& period) { return period.recovery_time_unix_ms() == 0; });
     if (!version.is_recovered && !link_history.periods().empty()) {
-      version.was_in_trash = !is_original && !is_undeleted && first_index > 0;
+      version.was_in_trash = !is_original && !version.is_undeleted && first_index > 0;
       if (!is_original && first_index == 0 && link_history.is_truncated())
         truncated_path_ = version.path;
     }
@@ -178,7 +182,7 @@ class HistoryReader {
         first_index < link_history.periods_size()) {
       const Period& period = link_history.periods(first_index);
       version.change_time_unix_ms = period.arrival_time_unix_ns() / kNanosecondsPerMs;
-      if (!is_undeleted) version.departure_sequence = period.deletion_sequence();
+      if (!version.is_undeleted) version.departure_sequence = period.deletion_sequence();
       version.is_changed_by_no_purge_key = period.is_changed_by_no_purge_key();
       // A recovery that has moved the file may have left no trash entry.
       location.is_affected |=

@@ -48,6 +48,8 @@ struct EntryVersion {
   bool is_recovered = false;
   // It was in the trash at the recovery time, and a recovery to another time has restored it since.
   bool was_in_trash = false;
+  // It is no original, and a plain undeletion has restored it since the recovery time.
+  bool is_undeleted = false;
   // See IsPropertyRecord().
   bool is_property_record = false;
   bool is_changed_by_no_purge_key = false;

@@ -24,7 +24,7 @@ enum class Priority : uint8_t {
   kOriginal,
   // The newest, which is what the owner has stored since.
   kUnrestrictedKey,
-  // The newest. See EntryVersion::was_in_trash.
+  // The newest that has EntryVersion::was_in_trash, or is of a --no-purge key and undeleted.
   kWasInTrash,
   // The oldest, because each later one may be an attack on it.
   kNoPurgeKey,
@@ -79,7 +79,8 @@ class TreeRecovery {
     if (version.is_original || recovery_time_unix_ms_ == kEarliestRecoveryTimeUnixMs) {
       return Priority::kOriginal;
     }
-    if (version.was_in_trash) return Priority::kWasInTrash;
+    if (version.was_in_trash || (version.is_undeleted && version.is_changed_by_no_purge_key))
+      return Priority::kWasInTrash;
     return version.is_changed_by_no_purge_key || version.is_directory ? Priority::kNoPurgeKey
                                                                       : Priority::kUnrestrictedKey;
   }

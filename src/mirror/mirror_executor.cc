@@ -223,7 +223,7 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
   const bool is_certain = planned.prefix.is_certain || content.base.length == 0;
   if (earlier_contents != nullptr &&
       (!is_certain || planned.copied_bytes > 0 ||
-       (planned.may_lose_base && !HasBase(*earlier_contents, file.file_id)))) {
+       (planned.stages_base && !HasBase(*earlier_contents, file.file_id)))) {
     // Its base may be in the trash by now.
     const auto earlier = earlier_contents->find(file.file_id);
     content = earlier == earlier_contents->end() ? PreparedContent() : earlier->second;
@@ -237,7 +237,7 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
     if (!is_equal) content.base = {};
   }
   // The journal must not depend on a file in the trash. The publication would need this quota too.
-  if (planned.may_lose_base && content.base.length > 0 && is_staged_ && !earlier_contents) {
+  if (planned.stages_base && content.base.length > 0 && !earlier_contents) {
     ASSIGN_OR_RETURN(const bool is_staged, copier_.StageBase(file, content.base, planned.path));
     if (is_staged) {
       content.base = {};

@@ -249,7 +249,7 @@ class Planner {
         changed_directories_.insert(GetParentPath(planned.base_path));
       }
     }
-    planned.may_lose_base =
+    planned.stages_base =
         planned.prefix.length > 0 && planned.base_path != path && !planned.changes_base &&
         (!IsAbsent(source_.FindEntry(planned.base_path)) || IsBlocking(planned.base_path));
     const bool only_locks =
@@ -293,6 +293,7 @@ class Planner {
       if (const auto prefix = matcher_.FindSharedPrefix(file, *base)) {
         planned.base_path = base_path;
         planned.prefix = *prefix;
+        planned.stages_base = true;
         planned.copied_bytes = file.size - prefix->length;
       }
     }

@@ -52,9 +52,9 @@ struct PlannedFile {
   FileMatcher::SharedPrefix prefix;
   // The file at `base_path` is changed in place, and then renamed if the paths differ.
   bool changes_base = false;
-  // The plan replaces, changes or deletes the file at `base_path`, which is not `path`, possibly
-  // before this copy.
-  bool may_lose_base = false;
+  // The staged content includes the prefix. The plan may replace, change or delete the base before
+  // this copy, or the base is an unchanged file, whose lost ranges the source must then supply.
+  bool stages_base = false;
   // Only the retention lock is changed.
   bool only_locks = false;
   uint64_t copied_bytes = 0;

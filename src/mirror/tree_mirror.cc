@@ -198,7 +198,7 @@ class MirrorPass {
         for (const PlannedFile& planned : plan.files) {
           const FileInfo file = *source.FindFile(planned.path);
           used_names->insert(copier.GetStagingName(file, planned.prefix.length));
-          if (!planned.prefix.is_certain || planned.may_lose_base)
+          if (!planned.prefix.is_certain || planned.stages_base)
             used_names->insert(copier.GetStagingName(file, 0));
         }
       }

@@ -512,6 +512,20 @@ def test_recovery_follows_a_plain_undeletion(recovery):
         recovery.read_files().items())
 
 
+def test_undeleted_version_of_a_key_stays(recovery):
+    recovery.write_files(recovery.owner, {"old": b"original"})
+    recovery.record_start_time()
+    for content in b"draft", b"good", b"garbage":
+        recovery.write_files(recovery.key, {"new": content})
+    _, good_entry = recovery.owner.get_report("trash", "list", recovery.root)
+    recovery.run_change(recovery.owner, "rm", "./new")
+    recovery.run_change(recovery.owner, "undelete", f"--id={good_entry['id']}", "./new")
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_files() == {"old": b"original", "new": b"good"}
+
+
 def test_repetition_undoes_no_rename_of_a_later_directory(recovery):
     recovery.write_files(recovery.owner, {"current/old": b"old"})
     recovery.record_start_time()

@@ -16,6 +16,7 @@ from cluster_removal import remove_cluster
 from local_cluster import (COMMAND_TIMEOUT_SECONDS, MIB, CommandLine, LocalCluster, generate_bytes,
                            wait_until)
 from mirrors import SMALL_CLUSTER_OPTIONS, Mirror
+from test_corruption import CONTENT, DAMAGED_OFFSET, flip_bit
 from traced_commands import TracedCommands
 
 
@@ -554,6 +555,22 @@ def test_unreachable_destination_ends_the_run_instead_of_one_file(mirror):
         exit_status, error = wait_for_error(process)
 
     assert exit_status != 0 and error.count("no progress") == 1, error
+
+
+def test_snapshot_is_sent_if_the_destination_has_lost_its_source(cluster, sites):
+    cluster.start_nodes(*SMALL_CLUSTER_OPTIONS, "--chunk-size=1MiB")
+    mirror = Mirror(sites[0], f"/{uuid.uuid4().hex}", cluster, "/mirror")
+    mirror.write_source_files({"live/reel": CONTENT})
+    mirror.run_sync()
+    for replica_file in cluster.wait_for_sealed_replicas("/mirror/live/reel", DAMAGED_OFFSET):
+        flip_bit(replica_file, DAMAGED_OFFSET)
+    assert cluster.try_command("fsck", "--deep", "/mirror").returncode == 1
+    wait_until(lambda: cluster.try_command("fsck", "/mirror").returncode == 1)
+    mirror.change_source("snapshot", "./live", "./monday")
+
+    mirror.run_sync()
+
+    assert cluster.read_file("/mirror/monday/reel") == CONTENT
 
 
 def test_read_only_snapshot_of_a_file_is_mirrored_without_a_lock(mirror):
