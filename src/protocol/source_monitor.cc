@@ -26,7 +26,9 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 5s;
 // A report lasts until the next one is overdue.
 constexpr Duration kBusyReportLifetime = kProbeInterval + kProbeWaitTime;
-// For this long after it, a full link is the likelier cause of a late probe.
+// The probes of a fetch that stays late follow each other within this time.
+constexpr Duration kMaxProbeGap = kProbeInterval + SourceMonitor::kCheckInterval;
+// For this long after a report, a full link is the likelier cause of a late probe.
 constexpr Duration kBusyHistoryLifetime = 10s;
 
 constexpr double kSlowRateDivisor = 4;
@@ -229,7 +231,7 @@ bool SourceMonitor::MayBeBusy(const FetchSource& source, Source& state, Duration
     state.is_probe_pending = true;
     state.probe_time = now;
     // A probe that directly follows another gets no time of its own.
-    if (state.probe_end_time <= now - kBusyReportLifetime) {
+    if (state.probe_end_time <= now - kMaxProbeGap) {
       const bool was_busy = state.busy_time > now - kBusyHistoryLifetime;
       state.busy_until =
           std::max(state.busy_until, now + (was_busy ? kBusyReportLifetime : kProbeWaitTime));
