@@ -15,7 +15,7 @@ Symbolic links use the same code, and so also get the condition `absent_since_ve
 (`test_upload_does_not_recreate_a_removed_file`). That costs one more query for each new file with `--overwrite` or `--update`. Asking only after a refusal, and then repeating the upload, was built and dropped:
 the same error means that a later upload has taken over the staging file, which the repetition would take back.
 
-**Open.** A purge or a rename leaves no trash entry: `tree_upload_does_not_recreate_a_purged_file`.
+**Open.** A purge, a rename or the removal of a directory above leaves no trash entry at the path: `tree_upload_does_not_recreate_a_purged_file`.
 
 **Failed attempt.** Every new file got the `absent_since_version` of the first lookup of the copy. That passed the test, but the removal history has only the CRC32C of a path:
 the removal of an unrelated path, chosen to have the same CRC32C, ended an upload with status 1 and four of five files. After 65,536 removals by the team during a copy,

@@ -1,3 +1,8 @@
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+
 #include "metadata/changes/tree_tracking.h"
 #include "metadata/state_fixture.h"
 
@@ -172,6 +177,78 @@ TEST_F(Level5KeyRestrictionsTest, RecordsOnlyRealChangesOfADirectory) {
   ASSERT_OK(set_attribute("origin"));
   ASSERT_OK(LoadRecords(GetRecords(), GetState()));
   EXPECT_EQ(CountTrashEntries(), 1);
+}
+
+TEST_F(Level5KeyRestrictionsTest, RandomRequestsDestroyNoFileAndChangeNothingOutsideThePath) {
+  using Entries = std::map<FileId, proto::FileInfo>;
+  const std::function<void(const proto::FileInfo&, Entries&)> add_tree =
+      [&](const proto::FileInfo& file, Entries& entries) {
+        entries[file.file_id()] = file;
+        if (!file.is_directory()) return;
+        const auto page = Query(StrFormat("list_directory {directory_id: %d}", file.file_id()));
+        for (const proto::FileInfo& entry : page.value().entries()) add_tree(entry, entries);
+      };
+  // Includes the trash.
+  const auto list_entries = [&](const char* path) {
+    Entries entries;
+    if (const auto root = Query(StrFormat("get_file_info {file {path: '%s'}}", path)); root.ok())
+      add_tree(root->file(), entries);
+    const auto trash = Query(StrFormat("list_trash {path: '%s'}", path));
+    EXPECT_FALSE(trash.value().has_more());
+    for (const proto::TrashEntry& entry : trash->trash_entries()) add_tree(entry.file(), entries);
+    return entries;
+  };
+  std::mt19937 random(1);
+  const auto choose_path = [&] {
+    std::string path = random() % 4 == 0 ? "/video/outside" : "/video/inside";
+    for (uint64_t depth = random() % 3; depth > 0; --depth) path += StrFormat("/%d", random() % 3);
+    return path;
+  };
+  for (int index = 0; index < 40; ++index)
+    PutFile(StrFormat("%s/%d", choose_path(), index % 3), 10).IgnoreError();
+  const Entries inside_entries = list_entries("/video/inside");
+  const Entries outside_entries = list_entries("/video/outside");
+  const auto choose_id = [&] {
+    const Entries& entries = random() % 2 == 0 ? inside_entries : outside_entries;
+    return std::next(entries.begin(), static_cast<ptrdiff_t>(random() % entries.size()))->first;
+  };
+  AddKey("options {forbids_purge: true path: '/video/inside'}");
+
+  int success_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    const std::string path = choose_path();
+    const std::string other_path = choose_path();
+    const FileId file_id = choose_id();
+    const std::string file = random() % 2 == 0
+                                 ? StrFormat("file {path: '%s'}", path)
+                                 : StrFormat("file {file_id: %d allows_deleted: true}", file_id);
+    const std::vector<std::string> requests = {
+        StrFormat("truncate {%s size: %d}", file, index % 20),
+        StrFormat("update_file {%s set_attributes {key: 'k' value: '%d'}}", file, index),
+        StrFormat("remove {path: '%s' removes_empty_parents: true}", path),
+        StrFormat("remove {path: '%s' recursive: true purge: %d}", path, index % 2),
+        StrFormat("rename {source: '%s' destination: '%s' overwrite: true}", path, other_path),
+        StrFormat("rename {source: '@%d/0' destination: '%s'}", file_id, path),
+        StrFormat("create_directory {path: '%s' create_parents: true}", path),
+        StrFormat("create_snapshot {source: '%s' destination: '%s'}", path, other_path),
+        StrFormat("concatenate {sources {%s} target {path: '%s' overwrite: true}}", file,
+                  other_path),
+        StrFormat("undelete {trash_id: %d destination: '%s'}", file_id, path),
+        StrFormat("purge_trash {path: '%s'}", path)};
+    success_count += Mutate(requests[random() % requests.size()]).ok() ? 1 : 0;
+  }
+  FinishMaintenance();
+
+  SelectClient("video");
+  EXPECT_GT(success_count, 50);
+  std::set<uint64_t> versions;
+  for (const auto& [id, file] : list_entries("/video/inside")) versions.insert(file.version());
+  for (const auto& [id, file] : inside_entries)
+    EXPECT_TRUE(versions.contains(file.version())) << id;
+  const Entries final_entries = list_entries("/video/outside");
+  ASSERT_EQ(final_entries.size(), outside_entries.size());
+  for (const auto& [id, file] : outside_entries)
+    EXPECT_EQ(final_entries.at(id).DebugString(), file.DebugString());
 }
 
 TEST_F(Level5KeyRestrictionsTest, ReadOnlySnapshotsDoNotNest) {
