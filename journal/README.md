@@ -16,6 +16,7 @@ current product.
 - [Hardware that nobody tuned for](untuned-hardware.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [What the first fixes after 0.4.0 cost](cost-of-the-first-fixes.md)
+- [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [The seeks of the main job, and why it stays below 600 MB/s](main-job-seeks.md)
 - [Baseline](baseline.md)
 - [Performance runs of 0.1.0](performance-0.1.0.md)

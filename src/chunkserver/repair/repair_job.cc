@@ -282,6 +282,7 @@ Task<absl::StatusOr<proto::ReplicaOutcomes>> RepairJob::WaitForReply(
   if (outcomes_ || !is_early) co_await request_limiter_.WaitUntilIdle(deadline_);
   proto::ReplicaOutcomes reply = outcomes_.value_or(proto::ReplicaOutcomes());
   reply.set_is_running(!outcomes_);
+  if (!outcomes_) reply.set_remaining_bytes(remaining_bytes_ * CountInputs(request_));
   co_return reply;
 }
 

@@ -45,6 +45,39 @@ TEST_F(ShortRepairTest, LateCopyGetsTheRateOfThoseThatHaveEnded) {
   ExpectFullRedundancy();
 }
 
+// The disks limit this plan, so it uses most of the time bound, and leaves part of their cap free.
+TEST_F(ShortRepairTest, CopiesRecoverTheTimeThatTheirServersHaveLost) {
+  constexpr double kDiskRate = 6'000'000;
+  constexpr uint64_t kChunkBytes = 8 * kMiB;
+  options_.chunkserver.seek_time = 1us;
+  options_.master.chunk_bytes = kChunkBytes;
+  options_.chunkservers_per_rack = 3;
+  options_.bandwidth.disk_bandwidth = static_cast<uint64_t>(kDiskRate);
+  StartCluster(50 * kChunkBytes / kMiB);
+  const Nodes lost_nodes = SelectNodes("chunkserver0-");
+  const auto lost_bytes = static_cast<double>(ListReplicas(lost_nodes).size() * kChunkBytes);
+  const double disk_bytes =
+      2 * lost_bytes / static_cast<double>(SelectNodes().size() - lost_nodes.size());
+  const TimePoint deadline = GetWorld().GetTime() + options_.master.control.dead_timeout +
+                             FromSeconds((kChunkBytes + 1.25 * disk_bytes) / kDiskRate / 0.25);
+  CutPower(lost_nodes);
+
+  while (GetWorld().GetTime() + 2s < deadline) {
+    GetWorld().RunFor(1800ms);
+    for (ServerNode* node : SelectNodes()) {
+      if (!absl::c_linear_search(lost_nodes, node)) node->process->Pause();
+    }
+    GetWorld().RunFor(200ms);
+    for (ServerNode* node : SelectNodes()) {
+      if (!absl::c_linear_search(lost_nodes, node)) node->process->Resume();
+    }
+  }
+  GetWorld().RunFor(deadline - GetWorld().GetTime());
+
+  EXPECT_EQ(FetchStatus().chunks().under_replicated(), 0);
+  ExpectFullRedundancy();
+}
+
 // Detection and cancellation take less than one copy time.
 constexpr double kMaxCopyTimes = 2.25;
 

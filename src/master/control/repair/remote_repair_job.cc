@@ -64,6 +64,11 @@ void RemoteRepairJob::AbandonJob() {
 
 Task<> RemoteRepairJob::SendRate() { (co_await UpdateJob(/*cancels_job=*/false)).IgnoreError(); }
 
+Task<uint64_t> RemoteRepairJob::FetchRemainingBytes() {
+  const Reply reply = co_await UpdateJob(/*cancels_job=*/false);
+  co_return reply.ok() ? reply->remaining_bytes() : 0;
+}
+
 Task<RemoteRepairJob::Reply> RemoteRepairJob::UpdateJob(bool cancels_job) {
   proto::RepairReplicasRequest request = BuildRequest(std::nullopt);
   request.set_cancels_job(cancels_job);

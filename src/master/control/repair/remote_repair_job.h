@@ -45,6 +45,9 @@ class RemoteRepairJob {
   // Tells the destination the current rate of the task. If that fails, the job keeps its old rate.
   Task<> SendRate();
 
+  // Returns the bytes that the job has yet to request, or zero if they are unknown.
+  Task<uint64_t> FetchRemainingBytes();
+
   // The chunks that the ended job has not copied, because their files need a larger task.
   const SizesByChunk& GetExceedingFileSizes() const { return exceeding_file_sizes_; }
 

@@ -16,6 +16,12 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kLossPollInterval = 10ms;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr Duration kRaiseInterval = 50ms;
+// A copy of a plan never exceeds its rate, so each stall delays its end. Its progress is checked
+// at these intervals, and it gets up to half of its rate more.
+constexpr int kProgressIntervalCount = 8;
+constexpr Duration kMinProgressInterval = 3s;
+constexpr uint64_t kMaxRecoveryRateDivisor = 2;
+constexpr uint64_t kMinRecoveryRateDivisor = 32;
 // Lets every task of a plan be checked and cancelled.
 constexpr Duration kPreemptionTime = 2 * kSupervisionInterval;
 
@@ -200,17 +206,33 @@ bool RepairDispatcher::CheckPreemption(const RepairTask& task, TimePoint end_tim
   return now < preemption_end_time_;
 }
 
-bool RepairDispatcher::RaiseRate(RepairTask& task) {
-  BandwidthBudget& budget = dependencies_.budget;
+uint64_t RepairDispatcher::GetFreeRate(const RepairTask& task, uint64_t max_rate) const {
   const double fraction = GetRateFractions()[static_cast<size_t>(task.request.priority)];
-  // At most doubling it leaves some of the free rate to the other late tasks.
-  const uint64_t added_rate =
-      std::min(budget.GetAvailableRate(task.resources, fraction), task.bytes_per_second);
-  if (added_rate < task.bytes_per_second / 4) return false;
-  budget.ReleaseRate(task.resources, task.bytes_per_second);
+  return std::min(dependencies_.budget.GetAvailableRate(task.resources, fraction), max_rate);
+}
+
+Task<> RepairDispatcher::RaiseRate(RepairTask& task, RemoteRepairJob& job, uint64_t added_rate) {
+  dependencies_.budget.ReleaseRate(task.resources, task.bytes_per_second);
   task.bytes_per_second += added_rate;
-  budget.ReserveRate(task.resources, task.bytes_per_second);
-  return true;
+  dependencies_.budget.ReserveRate(task.resources, task.bytes_per_second);
+  co_await job.SendRate();
+}
+
+Task<> RepairDispatcher::RecoverLostTime(RepairTask& task, RemoteRepairJob& job, TimePoint end_time,
+                                         uint64_t max_rate) {
+  const uint64_t min_added_rate = task.bytes_per_second / kMinRecoveryRateDivisor + 1;
+  const auto get_free_rate = [&] {
+    if (job.IsEnding() || !context_.IsActive()) return uint64_t{0};
+    return GetFreeRate(task, max_rate - std::min(max_rate, task.bytes_per_second));
+  };
+  if (get_free_rate() < min_added_rate) co_return;
+  const auto remaining_bytes = static_cast<double>(co_await job.FetchRemainingBytes());
+  const double remaining_seconds =
+      ToSeconds(std::max(end_time - context_.GetTime(), kSupervisionInterval));
+  const auto needed_rate = static_cast<uint64_t>(remaining_bytes / remaining_seconds);
+  const uint64_t added_rate =
+      std::min(get_free_rate(), needed_rate - std::min(needed_rate, task.bytes_per_second));
+  if (added_rate >= min_added_rate) co_await RaiseRate(task, job, added_rate);
 }
 
 bool RepairDispatcher::IsBlockedByDestination(const RepairTask& task) const {
@@ -245,6 +267,11 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
                                       Task<OutcomesByChunk> execution, TimePoint expiry_time) {
   const TimePoint start_time = context_.GetTime();
   const TimePoint end_time = start_time + task.GetNominalDuration();
+  const Duration progress_interval =
+      std::max(task.GetNominalDuration() / kProgressIntervalCount, kMinProgressInterval);
+  TimePoint progress_check_time = start_time + progress_interval;
+  const uint64_t max_recovery_rate =
+      task.bytes_per_second + task.bytes_per_second / kMaxRecoveryRateDivisor;
   const Promise<OutcomesByChunk> promise = StartTask(context_.runtime, std::move(execution));
   bool is_cancelled = false;
   std::optional<OutcomesByChunk> outcomes;
@@ -265,9 +292,15 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
       }
       co_return;
     }
-    if (task.is_concurrent && context_.GetTime() >= end_time && !job.IsEnding() &&
-        context_.IsActive() && RaiseRate(task)) {
-      co_await job.SendRate();
+    if (task.is_concurrent && context_.GetTime() >= progress_check_time &&
+        context_.GetTime() + progress_interval / 2 < end_time && !is_cancelled) {
+      progress_check_time += progress_interval;
+      co_await RecoverLostTime(task, job, end_time, max_recovery_rate);
+    } else if (task.is_concurrent && context_.GetTime() >= end_time && !job.IsEnding() &&
+               context_.IsActive()) {
+      // At most doubling it leaves some of the free rate to the other late tasks.
+      const uint64_t added_rate = GetFreeRate(task, task.bytes_per_second);
+      if (added_rate >= task.bytes_per_second / 4) co_await RaiseRate(task, job, added_rate);
     }
     if (!CheckPreemption(task, end_time) && !IsRestartFaster(task, end_time)) continue;
     is_cancelled = true;

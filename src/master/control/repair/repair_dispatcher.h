@@ -64,9 +64,16 @@ class RepairDispatcher {
   // preemption if `task` is slow, and belongs to the plan or copies a last replica.
   bool CheckPreemption(const RepairTask& task, TimePoint end_time);
 
-  // Adds free rate to both rates of `task`, and returns false if too little is free. The new rate
-  // is not logged: a later leader resumes the job at the old one.
-  bool RaiseRate(RepairTask& task);
+  // Returns the rate, up to `max_rate`, that `task` could add to its own.
+  uint64_t GetFreeRate(const RepairTask& task, uint64_t max_rate) const;
+
+  // Adds `added_rate` to both rates of `task`. The new rate is not logged: a later leader resumes
+  // the job at the old one.
+  Task<> RaiseRate(RepairTask& task, RemoteRepairJob& job, uint64_t added_rate);
+
+  // Gives `task` the free rate that it needs to end at `end_time`, up to a total of `max_rate`.
+  Task<> RecoverLostTime(RepairTask& task, RemoteRepairJob& job, TimePoint end_time,
+                         uint64_t max_rate);
 
   // True if the destination of `task` is not healthy, and a new task would be much faster.
   bool IsBlockedByDestination(const RepairTask& task) const;
