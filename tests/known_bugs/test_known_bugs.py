@@ -25,6 +25,7 @@ DETERMINISTIC_SCRIPTS = [
 
 # These depend on a race or on the speed of the machine, so they can pass.
 TIMING_DEPENDENT_SCRIPTS = [
+    "crossed_renames_revoke_a_current_directory.py",
     "lossy_links_slow_repair.py",
     "lossy_server_delays_uploads.py",
     "one_shared_read_confines_a_file_to_cache_servers.py",
