@@ -18,6 +18,7 @@ current product.
 - [What the first fixes after 0.4.0 cost](cost-of-the-first-fixes.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [The seeks of the main job, and why it stays below 600 MB/s](main-job-seeks.md)
+- [Figures that the manual no longer has](earlier-figures.md)
 - [Baseline](baseline.md)
 - [Performance runs of 0.1.0](performance-0.1.0.md)
 - [What limits each missed speed target](speed-limits.md)
