@@ -13,7 +13,7 @@
 **Cost.** That listing, also after a large file was moved into the tree from outside.
 
 **Regression.** A model that tested this fix found that the copy failed for ever if the destination had lost the shared file. The shared data now goes through the staging file, whose lost ranges the source supplies
-(`test_snapshot_is_sent_if_the_destination_has_lost_its_source`). Damage that the destination has not noticed yet is shared, as it is by a snapshot.
+(`test_copy_is_sent_if_the_destination_has_lost_its_base`). Damage that the destination has not noticed yet is shared, as it is by a snapshot.
 
 **Still open.** The copy is writable, so the quota counts it in full, and `mirror_copies_every_snapshot_in_full` still fails. Only a read-only snapshot is charged less, and `sync` could neither fill one
 file by file nor delete it. Files of one version that arrive in the same run are each sent.

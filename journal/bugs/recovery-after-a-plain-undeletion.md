@@ -9,4 +9,5 @@
 
 **Cost.** At level 5, an undeleted file is charged about 420 bytes of the masters' memory until its next change, which is less than in the trash.
 
-**Regression.** A model that tested the first fix found that the recovery then replaced a key's version that the owner had undeleted. That version now ranks above the key's others (`test_undeleted_version_of_a_key_stays`).
+**Regression.** A model that tested the first fix found that the recovery then replaced a key's version that the owner had undeleted. That version now ranks above the key's others (`test_undeleted_version_of_a_key_stays`),
+unless it is the newest, which every `undelete -r` restores and which that model then showed to be the attack.

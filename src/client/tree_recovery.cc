@@ -53,6 +53,7 @@ class TreeRecovery {
   Task<absl::StatusOr<UndeleteTreeResult>> Recover(std::vector<UndeleteConflict> conflicts) {
     result_.conflicts = std::move(conflicts);
     MarkSuccessorsOfRecoveredFiles();
+    IgnoreUndeletionsOfNewestVersions();
     std::ranges::sort(history_.versions, {},
                       [this](const EntryVersion& version) { return GetSortKey(version); });
     SelectFiles();
@@ -111,6 +112,20 @@ class TreeRecovery {
       file.is_recovered |= recovered != deletion_sequences.end() && !file.is_directory &&
                            file.deletion_sequence > recovered->second &&
                            !file.is_changed_by_no_purge_key && file.recovery_time_unix_ms <= 0;
+    }
+  }
+
+  // An undeletion restores the newest version unless the owner selects another, and the newest of a
+  // --no-purge key may be the attack.
+  void IgnoreUndeletionsOfNewestVersions() {
+    std::map<std::string, uint64_t> newest_versions;
+    for (const EntryVersion& file : history_.versions) {
+      if (file.is_changed_by_no_purge_key)
+        newest_versions[file.path] = std::max(newest_versions[file.path], file.version);
+    }
+    for (EntryVersion& file : history_.versions) {
+      if (file.is_changed_by_no_purge_key && file.version == newest_versions[file.path])
+        file.is_undeleted = false;
     }
   }
 

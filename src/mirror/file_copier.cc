@@ -71,6 +71,13 @@ absl::StatusOr<bool> FileCopier::HasEqualPrefix(const FileInfo& file, const Cont
   return checksum.crc32c == source_crc32c;
 }
 
+absl::StatusOr<bool> FileCopier::HasLostRange(const ContentPart& base) {
+  ClientLoop& loop = ClientLoop::FromClient(client_);
+  ASSIGN_OR_RETURN(const FileGaps gaps,
+                   loop.StartOperation(loop.GetCore().FindFileGaps(base.file_id)).Get());
+  return !gaps.lost_ranges.empty();
+}
+
 absl::StatusOr<bool> FileCopier::CanStreamFile(const FileInfo& file) {
   if (file.size >= TransferTuning().min_parallel_bytes) return false;
   ASSIGN_OR_RETURN(const std::vector<FileRange> holes, source_->ListHoles(file, {0, file.size}));

@@ -49,6 +49,8 @@ class FileCopier {
 
   // True if `base` has the bytes of `file`, by their checksums.
   absl::StatusOr<bool> HasEqualPrefix(const FileInfo& file, const ContentPart& base);
+  // True if the destination knows that it has lost a range of `base`.
+  absl::StatusOr<bool> HasLostRange(const ContentPart& base);
   // True if PublishCopy() needs no staged content for `file`.
   absl::StatusOr<bool> CanStreamFile(const FileInfo& file);
   // The name in the StagingArea of the content of `file` from `offset` on.

@@ -221,9 +221,9 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
     content.base = {base.file_id, base.version, planned.prefix.length};
   }
   const bool is_certain = planned.prefix.is_certain || content.base.length == 0;
-  if (earlier_contents != nullptr &&
-      (!is_certain || planned.copied_bytes > 0 ||
-       (planned.stages_base && !HasBase(*earlier_contents, file.file_id)))) {
+  const bool copies_base = content.base.length > 0 && !planned.changes_base;
+  if (earlier_contents != nullptr && (!is_certain || planned.copied_bytes > 0 ||
+                                      (copies_base && !HasBase(*earlier_contents, file.file_id)))) {
     // Its base may be in the trash by now.
     const auto earlier = earlier_contents->find(file.file_id);
     content = earlier == earlier_contents->end() ? PreparedContent() : earlier->second;
@@ -232,7 +232,12 @@ absl::StatusOr<PreparedContent> MirrorExecutor::PrepareContent(
                                                                content.staged.hole_bytes));
     return content;
   }
-  if (!is_certain) {
+  // The publication would refuse such a base in every run.
+  if (copies_base && !planned.stages_base && !earlier_contents) {
+    ASSIGN_OR_RETURN(const bool has_lost_range, copier_.HasLostRange(content.base));
+    if (has_lost_range) content.base = {};
+  }
+  if (!is_certain && content.base.length > 0) {
     ASSIGN_OR_RETURN(const bool is_equal, copier_.HasEqualPrefix(file, content.base));
     if (!is_equal) content.base = {};
   }

@@ -526,6 +526,19 @@ def test_undeleted_version_of_a_key_stays(recovery):
         assert recovery.read_files() == {"old": b"original", "new": b"good"}
 
 
+def test_undeletion_of_the_newest_version_of_a_key_does_not_select_it(recovery):
+    recovery.write_files(recovery.owner, {"old": b"original"})
+    recovery.record_start_time()
+    for content in b"good", b"garbage":
+        recovery.write_files(recovery.key, {"new": content})
+    recovery.run_change(recovery.key, "rm", "./new")
+    recovery.run_change(recovery.owner, "undelete", "-r", "./")
+
+    for _ in range(2):
+        recovery.run_recovery()
+        assert recovery.read_files() == {"old": b"original", "new": b"good"}
+
+
 def test_repetition_undoes_no_rename_of_a_later_directory(recovery):
     recovery.write_files(recovery.owner, {"current/old": b"old"})
     recovery.record_start_time()

@@ -557,7 +557,8 @@ def test_unreachable_destination_ends_the_run_instead_of_one_file(mirror):
     assert exit_status != 0 and error.count("no progress") == 1, error
 
 
-def test_snapshot_is_sent_if_the_destination_has_lost_its_source(cluster, sites):
+@pytest.mark.parametrize("command", ["snapshot", "mv"])
+def test_copy_is_sent_if_the_destination_has_lost_its_base(cluster, sites, command):
     cluster.start_nodes(*SMALL_CLUSTER_OPTIONS, "--chunk-size=1MiB")
     mirror = Mirror(sites[0], f"/{uuid.uuid4().hex}", cluster, "/mirror")
     mirror.write_source_files({"live/reel": CONTENT})
@@ -566,7 +567,7 @@ def test_snapshot_is_sent_if_the_destination_has_lost_its_source(cluster, sites)
         flip_bit(replica_file, DAMAGED_OFFSET)
     assert cluster.try_command("fsck", "--deep", "/mirror").returncode == 1
     wait_until(lambda: cluster.try_command("fsck", "/mirror").returncode == 1)
-    mirror.change_source("snapshot", "./live", "./monday")
+    mirror.change_source(command, "./live", "./monday")
 
     mirror.run_sync()
 
