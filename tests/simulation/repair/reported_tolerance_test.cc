@@ -208,7 +208,11 @@ TEST_F(ColdReportTest, FrozenMastersDoNotVouchForDeletedMembers) {
   ASSERT_NO_FATAL_FAILURE(StartColdCluster());
   const Nodes holder = ListMemberServers(1);
   SetRepairRate(0);
+  // Frozen masters declare no death, so the backup has to hold it.
+  CutPower(holder);
+  ASSERT_TRUE(WaitForStatus([](const auto& status) { return status.chunkservers().dead() == 1; }));
   CreateBackup();
+  StartNodes(holder);
   ASSERT_OK(Purge("/data/file"));
   ASSERT_TRUE(WaitUntil([&] { return ListReplicas(SelectNodes()).empty(); }));
   CutPower(holder);

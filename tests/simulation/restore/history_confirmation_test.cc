@@ -281,6 +281,22 @@ TEST_F(HistoryConfirmationTest, AcceptanceOfARestoreNeedsAQuorumOrTheOption) {
   EXPECT_OK(CreateDirectory("/directory"));
 }
 
+TEST_F(HistoryConfirmationTest, SilenceDuringAFreezeDoesNotShrinkTheQuorumOfTheAcceptance) {
+  options_.rack_count = 7;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  for (size_t rack = 3; rack < options_.rack_count; ++rack) CutPower(SelectRack(rack));
+  GetWorld().RunFor(3 * options_.master.control.dead_timeout);
+
+  EXPECT_THAT(AcceptRestore().message(), HasSubstr("--without-quorum"));
+  GetWorld().RunFor(3 * options_.master.control.dead_timeout);
+  ExpectMastersAreUnconfirmed();
+
+  ASSERT_OK(AcceptWithoutQuorum());
+  EXPECT_OK(CreateDirectory("/directory"));
+}
+
 TEST_F(HistoryConfirmationTest, AcceptedMastersChangeNothingUntilAQuorumHasStoredTheEpoch) {
   options_.master.control.dead_timeout = 1h;
   StartCluster(1);

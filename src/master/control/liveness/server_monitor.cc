@@ -436,9 +436,21 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
   // A refused boot keeps sending heartbeats under the name, although the registered one is gone.
   const bool is_gone = GetOutageTime(server_index) >= context_.settings.dead_timeout ||
                        servers_[server_index].replaced_time > context_.settings.GetFailureTimeout();
-  // Dead servers do not vote, so deaths would turn the servers that have reported into a quorum.
   return is_gone && !server.is_dead && !servers_[server_index].is_reachable &&
-         !IsDeathDeferred(server_index) && context_.master.GetRestoreEvidence().has_quorum_reported;
+         !IsDeathDeferred(server_index) && MayLoseVote(server_index);
+}
+
+// Dead servers do not vote, so deaths before the confirmation, which for a restore follows its
+// acceptance, would turn the remaining servers into a quorum.
+bool ServerMonitor::MayLoseVote(ServerIndex server_index) const {
+  if (context_.AllowsChanges() || context_.GetRestoreState() == RestoreState::kMigrating)
+    return true;
+  // A renamed server registers only after this death, and then votes again.
+  const auto has_disk = [&](const auto& heartbeat) {
+    return FindServerByDisk(context_.GetServers(), *heartbeat) == server_index;
+  };
+  return context_.master.GetRestoreEvidence().has_quorum_reported &&
+         std::ranges::any_of(context_.liveness.GetUnregisteredHeartbeats(), has_disk);
 }
 
 bool ServerMonitor::IsDeathImminent(ServerIndex server_index) const {

@@ -135,6 +135,7 @@ class ServerMonitor {
   bool IsInZoneOutage(ServerIndex server_index) const;
   bool IsDeathDeferred(ServerIndex server_index) const;
   bool IsDeathDue(ServerIndex server_index) const;
+  bool MayLoseVote(ServerIndex server_index) const;
   bool IsDeathImminent(ServerIndex server_index) const;
   Task<absl::Status> DeclareDeath(ServerIndex server_index);
   Task<absl::Status> SealOpenChunks(DiskIndex disk_index);
