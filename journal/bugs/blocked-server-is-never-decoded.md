@@ -8,6 +8,8 @@
 
 **Fix.** A member is also decoded once a repair or drain has failed to copy it, if all its good replicas are on slow disks. The copies continue beside the rebuild.
 
+A model that tested this fix found that it omitted the members of retired stripes (`StripeReleaseTest.ReplacedStripeLetsAServerThatDropsLargePacketsBeDrained`).
+
 **Rejected.** Decoding without a failed copy: a server that is only slow would cost k times the traffic.
 
 **Tests.** `AbsentMemberTest.ServerThatDropsLargePacketsIsDrainedByDecoding` and `LastReplicaOnAServerThatDropsLargePacketsIsDecoded`.

@@ -12,3 +12,8 @@
 **Tests.** `SpreadRetentionTest.ColdStripeThatOnlySharesHostsKeepsItsCode` and `HostWithSeveralColdMembersIsReplacedByAnEqualOne` failed before the fix.
 
 **Cost.** Such a stripe survives fewer hosts than its code promises, until hosts are added.
+
+**Regression of the first version.** A model that tested these fixes found that such a stripe kept three copies for ever if it was not yet reduced at the upgrade, because a reduction needs distinct hosts.
+That stripe is replaced again, which takes less space than its copies (`UnreducedColdStripeThatSharesHostsIsReplacedAndReduced`).
+
+A replacement after a purge still has the code for the hosts, so it can take more space than it frees: 60 instead of 54 MiB in that model's script. A new stripe must keep the promise of its class. Such a job no longer uses the last writable space.

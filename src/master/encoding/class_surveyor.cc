@@ -261,6 +261,18 @@ void ClassSurveyor::RecordLeavingMembers(const Stripe& stripe,
   }
 }
 
+// A stripe whose members only share hosts stays, because a narrower code takes more space. That
+// does not apply while it awaits a reduction, which needs distinct hosts.
+bool ClassSurveyor::FitsCluster(const Stripe& stripe) const {
+  const auto awaits_reduction = [&](ChunkId chunk_id) {
+    return OccupiesColdStripe(term_, chunk_id) &&
+           !context_.GetChunks().FindChunk(chunk_id)->is_single_copy;
+  };
+  return host_topology_.FitsStripe(stripe) ||
+         (topology_.FitsStripe(stripe) &&
+          std::ranges::none_of(stripe.GetDataChunkIds(), awaits_reduction));
+}
+
 void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, TeamId team_id) {
   const uint64_t length = context_.GetChunks().FindChunk(stripe.chunk_ids.back())->length;
   const uint64_t stored_bytes = length * stripe.chunk_ids.size();
@@ -274,7 +286,7 @@ void ClassSurveyor::MeasureSpace(const Stripe& stripe, size_t occupied_count, Te
   TeamSpace& space = team_spaces_[team_id];
   const bool is_regrouped = classes_.regrouped_stripe_ids.contains(stripe.stripe_id);
   space.is_regrouping |= is_regrouped;
-  if (is_regrouped || !topology_.FitsStripe(stripe) || PredatesZones(stripe) ||
+  if (is_regrouped || !FitsCluster(stripe) || PredatesZones(stripe) ||
       GetVacancyAge(context_, stripe) >= kReplacementAge) {
     sparse.has_vacancy = true;
     status_.set_stripes_to_replace(status_.stripes_to_replace() + 1);

@@ -70,6 +70,7 @@ class ClassSurveyor {
         pacer_(context_),
         topology_(
             context_.GetCatalog(), [](DiskIndex) { return false; }, /*merges_hosts=*/false),
+        host_topology_(context_.GetCatalog()),
         removals_(context_.runtime) {}
 
   // Call it once. `code` is absent while no stripes are created. The result is incomplete if the
@@ -92,6 +93,7 @@ class ClassSurveyor {
   bool PredatesZones(const Stripe& stripe) const {
     return stripe.IsCold() && stripe.max_members_per_zone == 0 && topology_.HasZones();
   }
+  bool FitsCluster(const Stripe& stripe) const;
   void ExamineStandardStripe(const Stripe& stripe);
   void ExamineColdStripe(const Stripe& stripe);
   // Records the members that are left, and returns true, if too few are for decoding.
@@ -109,8 +111,9 @@ class ClassSurveyor {
   const MetadataState& state_;
   const MasterSettings& settings_;
   ScanPacer pacer_;
-  // A stripe whose members only share hosts stays, because a narrower code takes more space.
+  // These count chunkservers and hosts.
   const ColdTopology topology_;
+  const ColdTopology host_topology_;
   TaskGroup removals_;
   std::optional<ColdCode> code_;
   ClassSurvey survey_;

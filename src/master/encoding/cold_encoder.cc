@@ -269,12 +269,16 @@ std::optional<uint64_t> ColdEncoder::AdmitParity(std::span<const ColdPlan> plans
     classes_.awaits_reductions =
         byte_count > term_.GetWritableSpace().byte_count / kWritableSpaceDivisor;
   }
-  // Replacements and compaction free more than they take, so one job at a time may use all the
-  // space.
+  // Compaction and a narrower stripe free more than they take, so one job at a time may use all the
+  // space. Stripes with another code can be larger.
+  const Stripe* old_stripe =
+      context_.GetState().GetStripes().FindStripe(plans.front().replaced_stripe_id);
+  const bool is_narrower =
+      plans.size() == 1 && old_stripe != nullptr &&
+      plans.front().members.size() + code.parity_count < old_stripe->chunk_ids.size();
   const bool may_use_all_space =
       running_chunk_ids_.empty() &&
-      (plans.front().replaced_stripe_id != 0 ||
-       std::ranges::any_of(plans.front().members, &ColdPlan::Member::is_required));
+      (is_narrower || std::ranges::any_of(plans.front().members, &ColdPlan::Member::is_required));
   if (!throttle_.HasSpace(byte_count) &&
       !(may_use_all_space && byte_count <= term_.GetWritableSpace().byte_count)) {
     return std::nullopt;

@@ -370,6 +370,21 @@ TEST_F(SpreadRetentionTest, ColdStripeThatOnlySharesHostsKeepsItsCode) {
   EXPECT_EQ(GetColdStripe().stripe_id, stripe_id);
 }
 
+TEST_F(SpreadRetentionTest, UnreducedColdStripeThatSharesHostsIsReplacedAndReduced) {
+  SetTopology(7, 4);
+  StartUnreducedCluster();
+  ShareHosts();
+  const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts =
+      options_.reported_hosts;
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(2min);
+
+  CreateBackup("next");
+
+  EXPECT_TRUE(WaitUntil([&] { return CountSingleCopies() == kDataCount; }));
+}
+
 TEST_F(SpreadRetentionTest, HostWithSeveralColdMembersIsReplacedByAnEqualOne) {
   SetTopology(5, 3);
   options_.extra_chunkserver_counts[0] = 3;

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "metadata/tables.h"
+#include "simulation/harness/slow_server_faults.h"
 #include "simulation/repair/single_copy_fixture.h"
 
 namespace rackfs {
@@ -630,6 +631,19 @@ TEST_P(StripeReleaseTest, ReplacedColdStripeOfTheBackupOutlastsSuccessiveDiskLos
   ExpectFiles();
   for (int index = 6; index < 12; ++index)
     EXPECT_TRUE(ReadText(GetPath(index)) == content_.GetView()) << index;
+}
+
+TEST_P(StripeReleaseTest, ReplacedStripeLetsAServerThatDropsLargePacketsBeDrained) {
+  StartWithColdFiles(12);
+  CreateBackup();
+  const ChunkId parity_id = FindColdStripe(chunk_ids_[GetPath(0)])->chunk_ids.back();
+  for (int index = 6; index < 12; ++index) PurgeFile(index);
+  ASSERT_TRUE(WaitForConversion());
+  ServerNode& node = *ListHolders(parity_id).front();
+
+  InjectFault(node, SlowServerFault::kDroppedLargePackets);
+
+  EXPECT_TRUE(WaitUntil([&] { return Drain(node.GetName())->remaining_replicas() == 0; }));
 }
 
 TEST_P(StripeReleaseTest, ReplacedStandardStripeOfTheBackupRebuildsItsMembers) {

@@ -390,7 +390,8 @@ void RedundancyTracker::RefreshChunk(ChunkId chunk_id) {
   if (assessment.request && assessment.request->priority != RepairPriority::kTrim &&
       assessment.request->priority != RepairPriority::kRebalance &&
       backoffs_.GetHistory(chunk_id).failure_count > 0 && HasOnlySlowSources(chunk_id) &&
-      FindDecodingStripe(context_.GetState().GetStripes(), chunk_id) != nullptr) {
+      (FindDecodingStripe(context_.GetState().GetStripes(), chunk_id) != nullptr ||
+       !context_.GetState().GetRetiredStripes().ListStripesOfChunk(chunk_id).empty())) {
     blocked_members_.insert(chunk_id);
   }
   if (!assessment.request || !is_waiting) UpdateQueue(chunk_id, record->length, assessment.request);

@@ -92,7 +92,7 @@ class RedundancyTracker {
   // Returns the highest margin of the chunk's retired stripes, or -1 if none can decode it.
   int ComputeRetiredMargin(ChunkId chunk_id) const;
 
-  // The members of committed stripes that need a copy, which has failed from their slow disks.
+  // The members of committed or retired stripes whose copy has failed from their slow disks.
   const absl::btree_set<ChunkId>& GetBlockedMembers() const { return blocked_members_; }
   // True if the chunk is one of them, and still has no good replica on another healthy disk.
   bool IsMemberBlocked(ChunkId chunk_id) const;
