@@ -48,10 +48,13 @@ LogIndex FindLastChosenIndex(const MasterDirectoryInfo& info, const proto::Leade
   return index;
 }
 
-// True if so many leaders have followed the survivor that `stamp` no longer names the first.
+// True if `stamp` does not name the proposer at the survivor's first uncommitted index: too many
+// leaders have followed, the last is of release 0.4.0, or it did not list the survivor as lagging.
 bool LacksFirstProposer(const MasterDirectoryInfo& info, const proto::LeaderStamp& stamp) {
-  return stamp.proposer_first_log_indexes_size() >= ProposerHistory::kMaxStampProposerCount &&
-         stamp.proposer_first_log_indexes(0) > info.commit_log_index + 1;
+  const auto& first_indexes = stamp.proposer_first_log_indexes();
+  const LogIndex first_known_index =
+      first_indexes.empty() ? stamp.first_log_index() : first_indexes[0];
+  return first_known_index > info.commit_log_index + 1;
 }
 
 // Leaves `stamp` empty unless `server` answers. Reference parameters must outlive the call.
@@ -106,9 +109,9 @@ Task<absl::StatusOr<LogIndex>> FindLastKeptIndex(Runtime& runtime, RpcClient& rp
   }
   if (has_later_ballot) {
     co_return absl::FailedPreconditionError(absl::StrFormat(
-        "the log ends with uncommitted entries, and so many leaders have followed that no "
-        "chunkserver shows whether they were replaced: entry_count=%d; use a later survivor or "
-        "backup, or pass --uncommitted=discard",
+        "the log ends with uncommitted entries, and no chunkserver shows whether the later "
+        "leaders have replaced them: entry_count=%d; use a later survivor or backup, or pass "
+        "--uncommitted=discard",
         entry_count));
   }
   if (IsServerQuorum(cluster.GetServers(), cluster.GetChunks(), [&](ServerIndex index) {

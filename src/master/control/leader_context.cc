@@ -151,8 +151,10 @@ proto::LeaderStamp LeaderContext::CreateStamp() const {
   stamp.set_backup_unix_ms(GetState().GetBackupHolds().GetLastBackupUnixMs());
   stamp.set_backup_log_index(GetState().GetBackupHolds().GetProgress().finished_log_index());
   stamp.set_epoch_start_log_index(GetState().GetEpochStartLogIndex());
+  // Bounds the size of the datagram that answers a heartbeat.
+  constexpr size_t kMaxStampProposerCount = 16;
   GetState().GetProposers().AddToStamp(master.GetLog().GetMinStoredCommitIndex(),
-                                       ProposerHistory::kMaxStampProposerCount, stamp);
+                                       kMaxStampProposerCount, stamp);
   const std::span<const uint64_t> key_ids = master.GetRevokedKeyIds();
   stamp.mutable_revoked_key_ids()->Add(key_ids.begin(), key_ids.end());
   return stamp;

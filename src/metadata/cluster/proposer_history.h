@@ -15,8 +15,6 @@ namespace rackfs {
 class ProposerHistory {
  public:
   static constexpr size_t kMaxProposerCount = 65536;
-  // Bounds the size of the datagram that answers a heartbeat.
-  static constexpr int kMaxStampProposerCount = 16;
 
   // Requires consecutive values of `log_index`. `boot_id` is that of the entry's ballot.
   void RecordEntry(LogIndex log_index, uint64_t boot_id);

@@ -178,6 +178,21 @@ TEST_F(ManyLeadersTest, RecoveryRefusesIfNoChunkserverRemembersTheSuffix) {
               testing::HasSubstr("--uncommitted=discard"));
 }
 
+// The same holds for a master that has been replaced.
+TEST_F(ManyLeadersTest, RecoveryRefusesIfNoLeaderKnewThatTheSurvivorLags) {
+  StopSurvivorAfterAcknowledgement();
+  const SimulatedDisk::Image image = survivor_->disks.front()->SaveImage();
+  StartNodes(SelectNodes("master"));
+  GetWorld().RunFor(5s);
+  ASSERT_OK(client_.RunTask(client_.core->CreateDirectory("/later")));
+  GetWorld().RunFor(5s);
+  CutPower(SelectNodes("master"));
+  survivor_->disks.front()->RestoreImage(image);
+
+  EXPECT_THAT(RecoverMasters(*cluster_, *survivor_).message(),
+              testing::HasSubstr("--uncommitted=discard"));
+}
+
 TEST_F(UnchosenCommitTest, RecoveredFileIsIntactAfterAnAppend) {
   StartWithUnchosenWrite(3);
   ASSERT_EQ(ReadText("/file"), "old");
