@@ -8,6 +8,12 @@
 
 **Fix.** It declares none until its state is confirmed, which for a restore follows the acceptance. The exception is a server that runs under a new name, which could otherwise not register.
 
+**Second fix.** The same model reached the same result by starting two new racks, which registered during the freeze and voted (`new_chunkservers_vote_for_an_acceptance.py`). An unknown server without a stamp now registers only after the confirmation; see
+`test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore`.
+
+**Regression of the first version.** After a power cut in a cluster that had once been restored, a lost rack and an empty, read-only disk left too few servers that could store the epoch, and the death of that rack no longer ended the wait.
+A server with a disk that was reconciled in this epoch may die again, because that proves an earlier confirmation; see `RestoredClusterRestartsWithoutARackAndWithAnUnwritableEmptyDisk`.
+
 **Rejected.** Requiring a quorum of running servers for each death still shrinks the quorum in two steps.
 
 **Cost.** A server that stops during a freeze stays suspect. If half of them are lost then, the acceptance needs `--without-quorum`.

@@ -169,6 +169,34 @@ def test_masters_on_new_hosts_hear_a_chunkserver_that_the_backup_lacks(deployed_
     wait_until(lambda: count_live_servers() == expected_count)
 
 
+def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_cluster):
+    cluster = deployed_cluster
+    cluster.write_file("/file", b"content")
+    backup_path = cluster.directory / "backup"
+    cluster.run_command("master-state", "backup", backup_path,
+                        "--config", cluster.nodes["master1"].config_file)
+    for name, node in list(cluster.nodes.items()):
+        if name in cluster.masters or node.rack in ("rack3", "rack4"):
+            cluster.stop_node(name)
+    network = cluster.racks["rack1"][0].removesuffix("1")
+    for number in 5, 6:
+        cluster.racks[f"rack{number}"] = [f"{network}{number}"]
+    cluster.apply_topology()
+    for name in cluster.masters:
+        node = cluster.nodes[name]
+        shutil.rmtree(node.data_directory)
+        Path(node.data_directory).mkdir()
+        action = ("master-state", "restore", backup_path) if name == "master1" else ("format",)
+        cluster.run_command(*action, "--config", node.config_file)
+        cluster.start_node(name)
+    wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+
+    assert cluster.try_command("accept-restore", "--timeout=6s").returncode != 0
+
+    cluster.run_command("accept-restore", "--without-quorum")
+    wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 4)
+
+
 def test_formatted_half_of_a_grown_group_joins_it_with_the_earlier_files(deployed_cluster):
     cluster = deployed_cluster
     cluster.write_file("/file", CONTENT)

@@ -297,6 +297,26 @@ TEST_F(HistoryConfirmationTest, SilenceDuringAFreezeDoesNotShrinkTheQuorumOfTheA
   EXPECT_OK(CreateDirectory("/directory"));
 }
 
+TEST_F(HistoryConfirmationTest, RestoredClusterRestartsWithoutARackAndWithAnUnwritableEmptyDisk) {
+  options_.rack_count = 4;
+  options_.chunkservers_per_rack = 1;
+  StartCluster(1);
+  CreateBackup();
+  RestoreBackup();
+  ASSERT_OK(AcceptRestore());
+  GetWorld().RunFor(10s);
+  CutPower(SelectNodes(""));
+  SimulatedDisk& disk = *SelectRack(0).front()->disks.front();
+  disk.Wipe();
+  StartNodes(SelectServersOutsideRack(3));
+  GetWorld().RunFor(1s);
+  disk.GetConditions().is_read_only = true;
+
+  StartNodes(SelectNodes("master"));
+
+  EXPECT_OK(CreateDirectory("/directory"));
+}
+
 TEST_F(HistoryConfirmationTest, AcceptedMastersChangeNothingUntilAQuorumHasStoredTheEpoch) {
   options_.master.control.dead_timeout = 1h;
   StartCluster(1);

@@ -445,9 +445,16 @@ bool ServerMonitor::IsDeathDue(ServerIndex server_index) const {
 bool ServerMonitor::MayLoseVote(ServerIndex server_index) const {
   if (context_.AllowsChanges() || context_.GetRestoreState() == RestoreState::kMigrating)
     return true;
+  // A disk that has been reconciled in this epoch shows that the acceptance has succeeded earlier.
+  const ServerTable& servers = context_.GetServers();
+  if (context_.GetRestoreState() == RestoreState::kReported &&
+      std::ranges::any_of(servers.GetServer(server_index).disks,
+                          [&](DiskIndex disk) { return servers.GetDisk(disk).is_reconciled; })) {
+    return true;
+  }
   // A renamed server registers only after this death, and then votes again.
   const auto has_disk = [&](const auto& heartbeat) {
-    return FindServerByDisk(context_.GetServers(), *heartbeat) == server_index;
+    return FindServerByDisk(servers, *heartbeat) == server_index;
   };
   return context_.master.GetRestoreEvidence().has_quorum_reported &&
          std::ranges::any_of(context_.liveness.GetUnregisteredHeartbeats(), has_disk);

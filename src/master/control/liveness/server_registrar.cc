@@ -167,9 +167,16 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
                   "remove-server has removed it; stop it, or restart it to add it again");
     co_return absl::OkStatus();
   }
-  // Once registered and stamped, a new server would confirm a history that may be rolled back.
-  if (context_.GetRestoreState() == RestoreState::kUnconfirmed &&
-      !CanConfirmHistory(registration, context_.GetState()) && HasUsedServer(context_.GetState())) {
+  // Once registered and stamped, a new server would confirm a history that may be rolled back. Nor
+  // may one that no earlier leader has known vote for the acceptance of a restore.
+  const RestoreState restore_state = context_.GetRestoreState();
+  const bool is_deferred = restore_state == RestoreState::kUnconfirmed
+                               ? !CanConfirmHistory(registration, context_.GetState())
+                               : !AllowsChanges(restore_state) &&
+                                     restore_state != RestoreState::kMigrating &&
+                                     !registration.has_highest_stamp() &&
+                                     !FindKnownServer(context_.GetServers(), registration);
+  if (is_deferred && HasUsedServer(context_.GetState())) {
     // RecordRefusal() would delay the registration by kRefusalInterval after the confirmation.
     if (!std::exchange(examinations_[boot].is_deferral_logged, true)) {
       spdlog::warn(
