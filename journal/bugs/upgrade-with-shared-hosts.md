@@ -17,3 +17,6 @@
 That stripe is replaced again, which takes less space than its copies (`UnreducedColdStripeThatSharesHostsIsReplacedAndReduced`).
 
 A replacement after a purge still has the code for the hosts, so it can take more space than it frees: 60 instead of 54 MiB in that model's script. A new stripe must keep the promise of its class. Such a job no longer uses the last writable space.
+
+The same model found that such a stripe stayed crowded after two lost racks had returned, because a move needed an unused host. Without one, a move now keeps only the limits of chunkservers, racks and zones
+(`ColdStripeThatSharesHostsIsSpreadAfterTheReturnOfTwoRacks`).

@@ -320,8 +320,14 @@ void ClassSurveyor::SelectSparseStripes() {
 }
 
 void ClassSurveyor::RequestMoves(const Stripe& stripe) {
-  if (RequestColdMoves(term_, ColdLayout(context_.GetCatalog(), stripe), stripe.chunk_ids))
-    status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
+  ColdLayout layout(context_.GetCatalog(), stripe);
+  bool is_moving = RequestColdMoves(term_, layout, stripe.chunk_ids);
+  // Without an unused host, the members must still keep the limits of chunkservers and racks.
+  if (!is_moving && host_topology_.HasSharedHost()) {
+    layout.AllowSharedHosts();
+    is_moving = RequestColdMoves(term_, layout, stripe.chunk_ids);
+  }
+  if (is_moving) status_.set_stripes_to_spread(status_.stripes_to_spread() + 1);
 }
 
 Task<> ClassSurveyor::RemoveStripe(StripeId stripe_id, bool allows_no_parity) {

@@ -385,6 +385,28 @@ TEST_F(SpreadRetentionTest, UnreducedColdStripeThatSharesHostsIsReplacedAndReduc
   EXPECT_TRUE(WaitUntil([&] { return CountSingleCopies() == kDataCount; }));
 }
 
+TEST_F(SpreadRetentionTest, ColdStripeThatSharesHostsIsSpreadAfterTheReturnOfTwoRacks) {
+  SetTopology(5, 3);
+  StartColdCluster();
+  for (const ServerNode* node : SelectNodes()) {
+    const_cast<SimulatedClusterOptions&>(cluster_->GetOptions()).reported_hosts[node->GetName()] =
+        "host-" + node->host->GetRack();
+  }
+  CutPower(SelectNodes());
+  StartNodes(SelectNodes());
+  GetWorld().RunFor(30s);
+  Nodes nodes = SelectNodes();
+  nodes.resize(6);
+  CutPower(nodes);
+  ASSERT_TRUE(WaitForRepair(nodes.size()));
+  ASSERT_FALSE(CheckSpread().ok());
+
+  for (ServerNode* node : nodes) node->disks.front()->Wipe();
+  StartNodes(nodes);
+
+  ExpectSpread();
+}
+
 TEST_F(SpreadRetentionTest, HostWithSeveralColdMembersIsReplacedByAnEqualOne) {
   SetTopology(5, 3);
   options_.extra_chunkserver_counts[0] = 3;

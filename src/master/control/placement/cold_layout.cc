@@ -25,7 +25,8 @@ ColdLayout::MemberIndexes ColdLayout::ListBlockingMembers(DiskIndex disk) const 
   for (size_t index = 0; index < members_.size(); ++index) {
     if (!members_[index].disk) continue;
     const DiskView& other = catalog_->GetDisk(*members_[index].disk);
-    if (other.GetHost() == view.GetHost()) return {index};
+    if (allows_shared_hosts_ ? other.server == view.server : other.GetHost() == view.GetHost())
+      return {index};
     if (other.rack == view.rack) rack_members.push_back(index);
     if (other.GetDomain().GetZoneKey() == view.GetDomain().GetZoneKey()) {
       zone_members.push_back(index);

@@ -24,6 +24,9 @@ class ColdLayout {
   ColdLayout(const DiskCatalog& catalog, const Stripe& stripe)
       : ColdLayout(catalog, stripe.max_members_per_rack, stripe.max_members_per_zone) {}
 
+  // Lets members share a host, but not a chunkserver. Call it before the first member is added.
+  void AllowSharedHosts() { allows_shared_hosts_ = true; }
+
   // Adds a member that can use any of `candidates`, of which it prefers the earlier ones. Earlier
   // members may change to other candidates of theirs. Returns false, and changes nothing, if no
   // assignment includes all members.
@@ -57,6 +60,7 @@ class ColdLayout {
   const DiskCatalog* catalog_;
   size_t max_members_per_rack_;
   size_t max_members_per_zone_;
+  bool allows_shared_hosts_ = false;
   std::vector<Member> members_;
 };
 
