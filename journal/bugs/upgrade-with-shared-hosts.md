@@ -20,3 +20,5 @@ A replacement after a purge still has the code for the hosts, so it can take mor
 
 The same model found that such a stripe stayed crowded after two lost racks had returned, because a move needed an unused host. Without one, a move now keeps only the limits of chunkservers, racks and zones
 (`ColdStripeThatSharesHostsIsSpreadAfterTheReturnOfTwoRacks`).
+
+Where no code fits the hosts, an unreduced stripe keeps its three copies beside its parity. That is left so: with one copy, its data would survive fewer hosts than the cold class promises.
