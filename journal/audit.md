@@ -237,7 +237,7 @@ Against the servers of 0.4.0, `margins` fails for cold stripes that were removed
 
 On the code for 0.5.0, `failback` found a false conflict after a directory had been renamed alike at both sites. `aca7b50c` fixes it.
 
-`no_hang` failed in three of nine runs, each for a burst of 500 MiB that took 41 to 67 s while its writes kept completing. Other work had raised the load average above 210 on 32 cores.
+`no_hang` failed in three of ten runs, each for a burst of 500 MiB that took 41 to 67 s while its writes kept completing. Other work had raised the load average above 210 on 32 cores.
 The limit stays, so the audit needs a machine that is not saturated; CI runs it among the timed tests.
 
 ### Where the audit had been eased
