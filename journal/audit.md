@@ -237,8 +237,14 @@ Against the servers of 0.4.0, `margins` fails for cold stripes that were removed
 
 On the code for 0.5.0, `failback` found a false conflict after a directory had been renamed alike at both sites. `aca7b50c` fixes it.
 
-`no_hang` failed in three of ten runs, each for a burst of 500 MiB that took 41 to 67 s while its writes kept completing. Other work had raised the load average above 210 on 32 cores.
-The limit stays, so the audit needs a machine that is not saturated; CI runs it among the timed tests.
+`no_hang` failed in four runs, each for a burst of 500 MiB that took 41 to 67 s while its writes kept completing. In the last, another burst and a transfer were stopped after 90 s.
+Other work had raised the load average to over 210 on 32 cores, and none of this recurred below that. The limits stay, so the audit needs a machine that is not saturated; CI runs it among the timed tests.
+
+| Commit | Layout | Seed | Duration | Load average | Result |
+|---|---|---|---|---|---|
+| `10235d74` | `zones` | 507 | 9.5 of 12 min | about 50 to 130 | Stopped for lack of space, before the final reads. No violation of the new checks that apply until then, including 1,519 cases of `slow_server` |
+| `05a221c1` | `zones` | 508 | 4 min | 48 to 98 | 34 checks pass, with 24 recoveries and 25 failbacks; `slow_server` not run |
+| `05a221c1` | `small` | 1 | 1 min | about 50 to 100 | Pass |
 
 ### Where the audit had been eased
 
