@@ -20,3 +20,6 @@ A server with a disk that was reconciled in this epoch may die again, because th
 
 **Tests.** `HistoryConfirmationTest.SilenceDuringAFreezeDoesNotShrinkTheQuorumOfTheAcceptance` failed before the fix.
 `ColdReportTest.FrozenMastersDoNotVouchForDeletedMembers` waited for a death during the freeze. Its server is now dead in the backup, and its assertions are unchanged.
+
+**Third fix.** Another model let the known racks report first, and stopped four of them later. Between the new epoch and its confirmation, the leader stamps every server, so the new racks had a stamp, registered and voted.
+No unknown server registers in that state now. The second case of `test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore` failed before.

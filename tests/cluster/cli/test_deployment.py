@@ -169,15 +169,18 @@ def test_masters_on_new_hosts_hear_a_chunkserver_that_the_backup_lacks(deployed_
     wait_until(lambda: count_live_servers() == expected_count)
 
 
-def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_cluster):
+@pytest.mark.parametrize("stops_racks_during_freeze", [False, True])
+def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_cluster,
+                                                                      stops_racks_during_freeze):
     cluster = deployed_cluster
     cluster.write_file("/file", b"content")
     backup_path = cluster.directory / "backup"
     cluster.run_command("master-state", "backup", backup_path,
                         "--config", cluster.nodes["master1"].config_file)
-    for name, node in list(cluster.nodes.items()):
-        if name in cluster.masters or node.rack in ("rack3", "rack4"):
-            cluster.stop_node(name)
+    lost_names = [name for name, node in cluster.nodes.items()
+                  if name not in cluster.masters and node.rack in ("rack3", "rack4")]
+    for name in [*cluster.masters, *([] if stops_racks_during_freeze else lost_names)]:
+        cluster.stop_node(name)
     network = cluster.racks["rack1"][0].removesuffix("1")
     for number in 5, 6:
         cluster.racks[f"rack{number}"] = [f"{network}{number}"]
@@ -190,6 +193,10 @@ def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_c
         cluster.run_command(*action, "--config", node.config_file)
         cluster.start_node(name)
     wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+    if stops_racks_during_freeze:
+        wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 4)
+        for name in lost_names:
+            cluster.stop_node(name)
 
     assert cluster.try_command("accept-restore", "--timeout=6s").returncode != 0
 

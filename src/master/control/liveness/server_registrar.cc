@@ -168,14 +168,16 @@ Task<absl::Status> ServerRegistrar::LogRegistration(proto::GetRegistrationRespon
     co_return absl::OkStatus();
   }
   // Once registered and stamped, a new server would confirm a history that may be rolled back. Nor
-  // may one that no earlier leader has known vote for the acceptance of a restore.
+  // may one that no earlier leader has known vote for the acceptance of a restore. In the state
+  // kReported, its stamp can be from this leader.
   const RestoreState restore_state = context_.GetRestoreState();
+  const bool may_be_new =
+      !FindKnownServer(context_.GetServers(), registration) &&
+      (!registration.has_highest_stamp() || restore_state == RestoreState::kReported);
   const bool is_deferred = restore_state == RestoreState::kUnconfirmed
                                ? !CanConfirmHistory(registration, context_.GetState())
                                : !AllowsChanges(restore_state) &&
-                                     restore_state != RestoreState::kMigrating &&
-                                     !registration.has_highest_stamp() &&
-                                     !FindKnownServer(context_.GetServers(), registration);
+                                     restore_state != RestoreState::kMigrating && may_be_new;
   if (is_deferred && HasUsedServer(context_.GetState())) {
     // RecordRefusal() would delay the registration by kRefusalInterval after the confirmation.
     if (!std::exchange(examinations_[boot].is_deferral_logged, true)) {
