@@ -16,6 +16,9 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kLossPollInterval = 10ms;
 constexpr Duration kSupervisionInterval = 500ms;
 constexpr Duration kRaiseInterval = 50ms;
+// Link checks are outside the cap, and a slow link has under a quarter of the rate. A copy that
+// loses packets is less late, and a destination reports its late fetches itself.
+constexpr int kLinkCheckDelayFactor = 4;
 // A copy of a plan never exceeds its rate, so each stall delays its end. Its progress is checked
 // at these intervals, and it gets up to half of its rate more.
 constexpr int kProgressIntervalCount = 8;
@@ -267,6 +270,8 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
                                       Task<OutcomesByChunk> execution, TimePoint expiry_time) {
   const TimePoint start_time = context_.GetTime();
   const TimePoint end_time = start_time + task.GetNominalDuration();
+  const TimePoint link_check_time =
+      start_time + kLinkCheckDelayFactor * task.GetNominalDuration() + kSupervisionInterval;
   const Duration progress_interval =
       std::max(task.GetNominalDuration() / kProgressIntervalCount, kMinProgressInterval);
   TimePoint progress_check_time = start_time + progress_interval;
@@ -281,7 +286,7 @@ Task<> RepairDispatcher::SuperviseJob(RepairTask& task, LogIndex task_id, Remote
     if (task.is_concurrent) check_time = std::clamp(end_time, now + kRaiseInterval, check_time);
     outcomes = co_await promise.TakeValue(check_time);
     if (outcomes) break;
-    if (context_.GetTime() >= end_time + kSupervisionInterval) RequestLinkChecks(task);
+    if (context_.GetTime() >= link_check_time) RequestLinkChecks(task);
     task.has_expired = ShouldReplaceDestination(task, start_time);
     if (task.has_expired || IsBlockedByDestination(task)) {
       if (dependencies_.monitor.HasBecomeSlow(*task.destination, start_time)) job.AbandonJob();
