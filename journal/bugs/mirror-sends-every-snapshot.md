@@ -1,4 +1,4 @@
-# `sync` sent every snapshot inside its tree again (partly open)
+# `sync` sends every snapshot inside its tree again (open)
 
 **Found by** a model that followed the manual as a user (user-5).
 
@@ -6,14 +6,12 @@
 
 **Cause.** Only displaced files of the destination served as bases, and an incremental run does not know the unchanged ones.
 
-**Fix.** A new file shares the data of an unchanged one with its version. A run whose new files have older content, of at least 1 MiB and 16 KiB for each file of the tree, starts over with a full listing to find those.
-
-**Test.** `test_snapshot_inside_the_tree_shares_the_data_of_unchanged_files`.
+**Attempt** (304bd224). A new file shares the data of an unchanged one with its version. A run whose new files have older content, of at least 1 MiB and 16 KiB for each file of the tree, starts over with a full listing to find those.
 
 **Cost.** That listing, also after a large file was moved into the tree from outside.
 
 **Regression.** A model that tested this fix found that the copy failed for ever if the destination had lost the shared file. The shared data now goes through the staging file, whose lost ranges the source supplies
 (`test_copy_is_sent_if_the_destination_has_lost_its_base`). Damage that the destination has not noticed yet is shared, as it is by a snapshot.
 
-**Still open.** The copy is writable, so the quota counts it in full, and `mirror_copies_every_snapshot_in_full` still fails. Only a read-only snapshot is charged less, and `sync` could neither fill one
-file by file nor delete it. Files of one version that arrive in the same run are each sent.
+**Undone.** That last case was a new wrong answer: `sync` exited with 0 and left a new file unreadable, although its source was intact. The attempt had also gained only bandwidth and disk space. The copy is writable, so the quota
+still counted it in full, and `mirror_copies_every_snapshot_in_full` still failed. `test_copy_of_a_snapshot_shares_no_unnoticed_damage` keeps that case.

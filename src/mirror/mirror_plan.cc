@@ -51,7 +51,6 @@ class Planner {
       VisitPresentEntries(source_, std::bind_front(&Planner::InferDirectoryRename, this));
     }
     VisitPresentEntries(source_, std::bind_front(&Planner::PlanSourceEntry, this));
-    ShareCurrentFiles();
     PlanDeletions();
     PlanDirectoryUpdates();
     return std::move(plan_);
@@ -266,37 +265,6 @@ class Planner {
       changed_directories_.insert(GetParentPath(path));
     }
     plan_.files.push_back(std::move(planned));
-  }
-
-  // A snapshot has the versions of its source, whose copies the destination may already have.
-  void ShareCurrentFiles() {
-    if (current_ids_.empty()) return;
-    absl::flat_hash_map<uint64_t, std::string> paths_by_version;
-    for (const PlannedFile& planned : plan_.files) {
-      if (planned.base_path.empty() && planned.copied_bytes > 0)
-        paths_by_version[source_.FindFile(planned.path)->version];
-    }
-    if (paths_by_version.empty()) return;
-    VisitPresentEntries(source_, [&](const std::string& path, const Entry& entry) {
-      if (entry.is_directory) return;
-      const FileInfo file = *entry.DecodeFile();
-      const auto base = paths_by_version.find(file.version);
-      if (base != paths_by_version.end() && current_ids_.contains(file.file_id))
-        base->second = path;
-    });
-    for (PlannedFile& planned : plan_.files) {
-      if (!planned.base_path.empty() || planned.copied_bytes == 0) continue;
-      const FileInfo file = *source_.FindFile(planned.path);
-      const std::string& base_path = paths_by_version.at(file.version);
-      const std::optional<FileInfo> base = destination_.FindFile(base_path);
-      if (base_path.empty() || !base) continue;
-      if (const auto prefix = matcher_.FindSharedPrefix(file, *base)) {
-        planned.base_path = base_path;
-        planned.prefix = *prefix;
-        planned.stages_base = true;
-        planned.copied_bytes = file.size - prefix->length;
-      }
-    }
   }
 
   // A file can be renamed once, if it would otherwise be deleted after the copies.

@@ -8,7 +8,6 @@
 #include "client/administration.h"
 #include "client/tree/mass_deletion.h"
 #include "client/tree/tree_path.h"
-#include "common/constants.h"
 #include "common/crc32c.h"
 #include "common/path.h"
 #include "common/status.h"
@@ -18,10 +17,6 @@
 namespace rackfs {
 namespace mirror {
 namespace {
-
-// A listing of both trees transfers under 1 KiB for each file.
-constexpr uint64_t kMinSharedBytesPerListedFile = 16 * kKiB;
-constexpr uint64_t kMinSharedBytes = 1 * kMiB;
 
 absl::Status CheckMirrorRoot(const std::string& path, const FileInfo& directory) {
   if (!directory.is_directory) {
@@ -52,12 +47,11 @@ uint32_t ComputeExclusionCrc32c(std::vector<std::string> patterns) {
 class MirrorPass {
  public:
   MirrorPass(TreeRoot source, TreeRoot destination, const MirrorOptions& options,
-             const ExclusionFilter& filter, bool lists_all_paths, MirrorResult& result)
+             const ExclusionFilter& filter, MirrorResult& result)
       : source_(std::move(source)),
         destination_(std::move(destination)),
         options_(options),
         filter_(filter),
-        lists_all_paths_(lists_all_paths),
         result_(result) {}
 
   absl::Status RunPass(bool is_last_pass) {
@@ -73,9 +67,6 @@ class MirrorPass {
     return absl::IsAborted(state_status) ? state_status : status;
   }
 
-  // After RunPass(): whether further passes must compare the unchanged paths too.
-  bool ListsAllPaths() const { return lists_all_paths_; }
-
  private:
   absl::Status MirrorTrees(StateStore& state_store, bool is_last_pass) {
     const std::optional<MirrorState> stored = state_store.GetState();
@@ -89,11 +80,6 @@ class MirrorPass {
     if (options_.is_dry_run) ReportPlan(plan, destination.GetTree());
     RETURN_IF_ERROR(CheckPlan(plan));
     if (options_.is_dry_run) return absl::OkStatus();
-    if (!is_last_pass && MayShareUnlistedData(plan, source.GetTree())) {
-      lists_all_paths_ = true;
-      return WithReason(absl::AbortedError("the pass needs a full listing"),
-                        ErrorReason::kFileChanged);
-    }
 
     state_.earlier_file_count = CountEarlierFiles(plan);
     // A moved copy that stays is seen by one pass only, so no later one may settle it.
@@ -124,21 +110,6 @@ class MirrorPass {
     RETURN_IF_ERROR(state_store.FinishRun(state_));
     if (state_.settled_version != previous_settled_version) RemoveRenameRecords(plan);
     return absl::OkStatus();
-  }
-
-  // True if new paths have so much content from before the previous run, as those of a snapshot do,
-  // that a full listing to find its copies costs far less than the transfer.
-  bool MayShareUnlistedData(const MirrorPlan& plan, const PartialTree& source) const {
-    if (state_.source_version == 0) return false;
-    uint64_t byte_count = 0;
-    for (const PlannedFile& planned : plan.files) {
-      if (planned.base_path.empty() &&
-          source.FindFile(planned.path)->version <= state_.source_version) {
-        byte_count += planned.copied_bytes;
-      }
-    }
-    return byte_count >= kMinSharedBytes &&
-           byte_count / kMinSharedBytesPerListedFile >= source_.directory.file_count;
   }
 
   // The destination keeps its instant until all content has arrived, unless it has never had one.
@@ -198,8 +169,6 @@ class MirrorPass {
         for (const PlannedFile& planned : plan.files) {
           const FileInfo file = *source.FindFile(planned.path);
           used_names->insert(copier.GetStagingName(file, planned.prefix.length));
-          if (!planned.prefix.is_certain || planned.stages_base)
-            used_names->insert(copier.GetStagingName(file, 0));
         }
       }
       return !used_names->contains(name);
@@ -332,7 +301,7 @@ class MirrorPass {
     has_known_source_ |= is_same_source;
     has_current_epoch_ = stored->source_epoch_start_version == source_.epoch_start_version;
     RETURN_IF_ERROR(CheckRestoreIsAccepted());
-    if (!lists_all_paths_ && has_current_epoch_ && is_same_source && is_same_destination &&
+    if (has_current_epoch_ && is_same_source && is_same_destination &&
         stored->exclusion_crc32c == state_.exclusion_crc32c &&
         stored->deletes_extraneous >= state_.deletes_extraneous) {
       state_.source_version = stored->source_version;
@@ -477,7 +446,6 @@ class MirrorPass {
   TreeRoot destination_;
   const MirrorOptions& options_;
   const ExclusionFilter& filter_;
-  bool lists_all_paths_;
   MirrorResult& result_;
   MirrorState state_;
   // What a mirror in the opposite direction has copied last.
@@ -500,12 +468,11 @@ MirrorResult MirrorTree(Client& source, const std::string& source_directory, Cli
   const absl::StatusOr<ExclusionFilter> filter = ExclusionFilter::ParsePatterns(
       options.excluded_patterns, {source_directory, destination_directory});
   MirrorResult result = {.status = filter.status()};
-  bool lists_all_paths = false;
   for (int pass_count = 0; filter.ok() && pass_count < mirror::kMaxPassCount; ++pass_count) {
-    mirror::MirrorPass pass({source, source_directory}, {destination, destination_directory},
-                            options, *filter, lists_all_paths, result);
-    result.status = pass.RunPass(/*is_last_pass=*/pass_count + 1 == mirror::kMaxPassCount);
-    lists_all_paths = pass.ListsAllPaths();
+    result.status =
+        mirror::MirrorPass({source, source_directory}, {destination, destination_directory},
+                           options, *filter, result)
+            .RunPass(/*is_last_pass=*/pass_count + 1 == mirror::kMaxPassCount);
     if (GetReason(result.status) != ErrorReason::kFileChanged) break;
   }
   return result;

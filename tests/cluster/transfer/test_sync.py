@@ -170,18 +170,6 @@ def test_snapshots_share_the_data_of_files_that_have_grown_since(mirror):
     mirror.check_equal_trees()
 
 
-def test_snapshot_inside_the_tree_shares_the_data_of_unchanged_files(mirror):
-    mirror.write_source_files({f"live/{index}": generate_bytes(MIB, index) for index in range(3)})
-    for _ in range(2):
-        mirror.run_sync("--delete")
-
-    for night in range(2):
-        mirror.change_source("snapshot", "./live", f"./night-{night}")
-        assert mirror.run_sync("--delete")["copied_bytes"] == 0
-        mirror.check_equal_trees()
-    assert mirror.list_trashed_paths() == []
-
-
 def test_equal_size_time_and_crc32c_do_not_hide_a_change(mirror, tmp_path):
     for content in (b"first", b"other"):
         tree = write_tree(tmp_path / "tree", {"file": append_crc32c(content)})

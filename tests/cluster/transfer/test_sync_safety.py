@@ -557,6 +557,20 @@ def test_unreachable_destination_ends_the_run_instead_of_one_file(mirror):
     assert exit_status != 0 and error.count("no progress") == 1, error
 
 
+def test_copy_of_a_snapshot_shares_no_unnoticed_damage(cluster, sites):
+    cluster.start_nodes(*SMALL_CLUSTER_OPTIONS, "--chunk-size=1MiB")
+    mirror = Mirror(sites[0], f"/{uuid.uuid4().hex}", cluster, "/mirror")
+    mirror.write_source_files({"live/reel": CONTENT})
+    mirror.run_sync()
+    for replica_file in cluster.wait_for_sealed_replicas("/mirror/live/reel", DAMAGED_OFFSET):
+        flip_bit(replica_file, DAMAGED_OFFSET)
+    mirror.change_source("snapshot", "./live", "./monday")
+
+    mirror.run_sync()
+
+    assert cluster.read_file("/mirror/monday/reel") == CONTENT
+
+
 @pytest.mark.parametrize("command", ["snapshot", "mv"])
 def test_copy_is_sent_if_the_destination_has_lost_its_base(cluster, sites, command):
     cluster.start_nodes(*SMALL_CLUSTER_OPTIONS, "--chunk-size=1MiB")

@@ -1,8 +1,12 @@
-"""`sync` charges every nightly read-only snapshot in full, until the quota stops the mirror.
+"""`sync` sends and stores every nightly read-only snapshot in full, until the quota stops the
+mirror.
 
-Trigger: the commands of docs/security.md (snapshots in /video/snapshots) and docs/mirroring.md
-(sync /video /video --delete), with the same byte quota at both sites. The first site uses a third
-of it. Cause: the copy of a snapshot shares its data, but is writable, and so is charged in full.
+Promise: Y10, Y11 (unchanged content is not copied), K10 and docs/mirroring.md ("Files are
+recognized by their version"). Trigger: the commands of docs/security.md (snapshots in
+/video/snapshots) and docs/mirroring.md (sync /video /video --delete), with the same byte quota at
+both sites. The first site uses a third of it. Cause: Planner indexes only displaced destination
+files as bases (src/mirror/mirror_plan.cc), so a new file whose version equals that of an unchanged
+destination file is copied again. The copy is writable, and so is charged in full.
 """
 from archive_harness import (
     IS_CONTROL,
