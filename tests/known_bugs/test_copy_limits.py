@@ -128,6 +128,7 @@ def test_failback_passes_a_locked_file_that_the_second_site_has_changed(shared_c
 
     result = shared_cluster.try_command(*failback.arguments, "--overwrite")
 
+    assert result.returncode == 0 or b"lock" in result.stderr, result.stderr
     check_promise(result.returncode == 0, result.stderr.decode())
 
 
@@ -152,8 +153,11 @@ def test_distant_sync_succeeds_beside_a_busy_writer(cluster, tmp_path):
             mirror.change_source("put", "-r", tmp_path / "frames", f"./scratch/{time.time_ns()}")
             time.sleep(max(0, next_time - time.monotonic()))
         error = process.stderr.read() if process.poll() is not None else b""
+        exit_status = process.poll()
 
     check_promise(b"changes faster than it can be listed" not in error, error.decode())
+    check_promise(exit_status is not None, "the run has not ended within 100 s")
+    assert exit_status == 0, error
 
 
 def test_download_without_links_keeps_a_file_that_appears_last(shared_cluster, directory,
@@ -178,6 +182,6 @@ def test_recovery_undoes_the_rename_of_a_rewritten_directory(add_team, tmp_path)
     recovery.write_files(recovery.owner, {"logs/next": b"second"})
     recovery.run_change(recovery.key, "mv", "./logs", "./hidden")
 
-    recovery.try_recovery()
+    assert recovery.try_recovery().returncode in (0, 1)
 
     check_promise("logs/current" in recovery.read_files(), "the directory keeps the key's name")

@@ -32,6 +32,9 @@ TIMING_DEPENDENT_SCRIPTS = [
     "popular_file_is_paced_at_uplink_share.py",
     "purge_in_a_full_cluster_removes_parity_for_ever.py",
     "status_counts_on_a_blocked_server.py",
+    "purge_enlarges_a_stripe_on_shared_hosts.py",
+    "repair_exceeds_link_cap.py",
+    "shared_hosts_never_reduce_a_stripe_of_0_4_0.py few_hosts",
     "stripe_with_three_lost_members_protects_no_other.py",
     "uploads_starve_repair.py",
 ]

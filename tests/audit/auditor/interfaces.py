@@ -58,7 +58,7 @@ class CommandLine:
         "nothing was stored": "refused",
         "no such file": "not_found", "has no entry": "not_found", "already exists": "exists",
         "permission denied": "denied", "retention lock": "denied", "quota": "denied",
-        "revoked": "denied", "does not exist": "not_found",
+        "revoked": "denied", "parent directory": "not_found",
     }
     kinds = tuple(ARGUMENTS)
 
