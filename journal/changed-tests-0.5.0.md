@@ -55,3 +55,35 @@ The review compared 918f0438 with a4098826 by reading; it ran no test. Pure addi
 | `test_manual_names_exactly_the_expected_failures` | Reads the README's known issues | As strict: the list moved |
 | `test_real_steps_can_be_scheduled` | Two exclusive steps, both last | As strict |
 | The scripts of `test_known_bugs.py` | The timeout is 600 s instead of 420 s, for new scripts | As strict: it bounds the harness, and each script judges its own promise |
+
+## From 6ce9c7e1 to 7bddf997
+
+A model that wrote none of these changes read them; it ran no test. Pure additions are omitted. No test of the repository is weaker, but one reproduction script outside it is.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Reproduction `regrouping_removes_parity_of_cold_files.py` | Watches for a gap in the parity until no member is vacant, instead of until two stripes remain | **WEAKER.** Three stripes can be right, but it accepts any number, so it can stop before a merge. Its author reports that it still fails on 0.4.0 |
+| Expected failure `tree_uploads_stall_another_team` | Became `SmallFileCrowdTest.ClientsThatRetryRefusalsDoNotStallASmallWrite` | As strict: 1 s instead of 5 s, it failed before the fix, and the script [passed twice](bugs/tree-uploads-stall-another-team.md). The simulation has no second team and drops no packets |
+| `test_new_backup_frees_a_purged_chunk_that_grew_after_the_restored_state` | Repeats its preparation until the file has one chunk | As strict: only the precondition is repeated, and the assertions are the same. The cause of the original failure is inferred |
+| `ColdReportTest.FrozenMastersDoNotVouchForDeletedMembers` | The server is already dead in the backup | As strict: the same state and assertions. It does not cover a server that stays suspect during the freeze |
+| Expected failure `test_simulated_faults_keep_every_margin` | Became `simulation_margins_*` | Stricter: the same six seeds must pass |
+| Expected failures `test_recovery_keeps_its_suffix_after_20_later_leaders`, `test_crash_loop_is_repaired_beside_restarts_of_masters`, `test_disk_with_errors_is_replaced_after_a_short_dead_timeout` | Became cases of `ManyLeadersTest`, `RepeatedFaultTest` and `DiskHealthTest` | Stricter: the same faults and limits must pass, and the first also cuts the power of the chunkservers |
+| Expected failure `old_master_disk_joins_after_servers_were_replaced` | Became a cluster test | As strict: two of four known servers are dead instead of drained, after a recovery instead of a restore. A power cut is a second case |
+| Expected failures `test_finish_sync_needs_no_base_from_the_trash`, `test_download_notices_a_mapped_store_on_tmpfs`, `test_large_s3_copy_of_unnoticed_damage_replaces_nothing`, `test_tree_upload_does_not_recreate_a_removed_file`, `test_recovery_restores_the_attributes_of_a_directory`, `test_recovery_returns_to_a_time_between_alternating_recoveries` | Became regular tests | Stricter: the same triggers, mostly with more cases or an exit status. Purged files and `Concatenate()` have new expected failures |
+| Expected failure `test_refused_publication_keeps_content_that_cannot_be_staged` | Its case of a directory became `RefusedContentOutlastsADirectoryAtItsPath` | Stricter: it also compares the content. The case of the quota stays |
+| Expected failures `test_team_with_one_stream_gets_an_equal_share`, `test_readers_do_not_wait_for_a_slow_cache_server`, `test_short_repair_with_a_damaged_source_meets_the_bound` | 15 servers instead of six; 100 and eight seeds instead of one | Stricter: the same limits, and the first two are now strict |
+| Expected failures `test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses`, `test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired` | Wait up to 10 s for health before the read | As strict: a replica that is not yet found no longer counts as the bug |
+| Expected failure `mirror_copies_every_snapshot_in_full`; `LinkCheckTest`; `SimulatedCluster`; `test_backup_is_restored_on_new_hosts_while_the_chunkservers_run` | A description, extracted helpers, and a port for each node | As strict |
+| `test_replacement_of_all_masters_needs_the_flag_for_their_loss`, `test_copy_of_unnoticed_damage_replaces_nothing`, `test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery` | More assertions or cases | Stricter |
+| Audit checks `mirror`, `no_hang` and `storage_classes` | Shorter limits, recorded downloads, and a wait for the encoding that must succeed | Stricter: that wait has 600 s instead of 30 s, but its timeout had skipped the check |
+| Audit: the reads while holders are destroyed; `documented_errors`; `test_audit_run.py` | The first omit wide files; the second accepts refusals of the new restricted keys; the third does not require the new `slow_server` | As strict: wide files keep their own reads and check, and the other two concern only new workloads |
+| Audit: the outcomes of commands | "does not exist" counts as `not_found` instead of `unknown` | Stricter, but the text also matches an expired session and a missing staging file, whose outcomes are indefinite |
+
+Every test that the README's known issues name exists. The review found these problems at 7bddf997:
+
+| Where | Problem |
+|---|---|
+| The deleted known issue of `network.host_bandwidth` | [The fix](bugs/cold-readers-decode-on-full-links.md) is bounded, so by the code more than about 64 readers of such a link still decode |
+| `test_distant_sync_succeeds_beside_a_busy_writer` | It passes if `sync` hangs or fails with another message |
+| `test_failback_passes_a_locked_file_that_the_second_site_has_changed`, `test_recovery_undoes_the_rename_of_a_rewritten_directory` | Any failure of the command counts as the expected one |
+| `lossy_server_delays_uploads` | An upload that fails under the packet loss is a harness error, which can fail CI by chance |
