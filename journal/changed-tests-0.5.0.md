@@ -56,7 +56,7 @@ The review compared 918f0438 with a4098826 by reading; it ran no test. Pure addi
 | `test_real_steps_can_be_scheduled` | Two exclusive steps, both last | As strict |
 | The scripts of `test_known_bugs.py` | The timeout is 600 s instead of 420 s, for new scripts | As strict: it bounds the harness, and each script judges its own promise |
 
-## From 6ce9c7e1 to 7bddf997
+## From 6ce9c7e1 to 649ebc7e
 
 A model that wrote none of these changes read them; it ran no test. Pure additions are omitted. No test of the repository is weaker, but one reproduction script outside it is.
 
@@ -73,17 +73,15 @@ A model that wrote none of these changes read them; it ran no test. Pure additio
 | Expected failure `test_refused_publication_keeps_content_that_cannot_be_staged` | Its case of a directory became `RefusedContentOutlastsADirectoryAtItsPath` | Stricter: it also compares the content. The case of the quota stays |
 | Expected failures `test_team_with_one_stream_gets_an_equal_share`, `test_readers_do_not_wait_for_a_slow_cache_server`, `test_short_repair_with_a_damaged_source_meets_the_bound` | 15 servers instead of six; 100 and eight seeds instead of one | Stricter: the same limits, and the first two are now strict |
 | Expected failures `test_later_backup_outlasts_an_accepted_older_one_and_three_disk_losses`, `test_chunk_of_0_2_0_that_is_kept_for_a_master_is_repaired` | Wait up to 10 s for health before the read | As strict: a replica that is not yet found no longer counts as the bug |
-| Expected failure `mirror_copies_every_snapshot_in_full`; `LinkCheckTest`; `SimulatedCluster`; `test_backup_is_restored_on_new_hosts_while_the_chunkservers_run` | A description, extracted helpers, and a port for each node | As strict |
-| `test_replacement_of_all_masters_needs_the_flag_for_their_loss`, `test_copy_of_unnoticed_damage_replaces_nothing`, `test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery` | More assertions or cases | Stricter |
+| `LinkCheckTest`; `SimulatedCluster`; `test_backup_is_restored_on_new_hosts_while_the_chunkservers_run` | Extracted helpers, and a port for each node | As strict |
+| `test_replacement_of_all_masters_needs_the_flag_for_their_loss`, `test_copy_of_unnoticed_damage_replaces_nothing`, `test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore`, `test_masters_restart_without_a_rack_and_with_a_disk_from_before_a_recovery` | More assertions or cases | Stricter |
 | Audit checks `mirror`, `no_hang` and `storage_classes` | Shorter limits, recorded downloads, and a wait for the encoding that must succeed | Stricter: that wait has 600 s instead of 30 s, but its timeout had skipped the check |
 | Audit: the reads while holders are destroyed; `documented_errors`; `test_audit_run.py` | The first omit wide files; the second accepts refusals of the new restricted keys; the third does not require the new `slow_server` | As strict: wide files keep their own reads and check, and the other two concern only new workloads |
-| Audit: the outcomes of commands | "does not exist" counts as `not_found` instead of `unknown` | Stricter, but the text also matches an expired session and a missing staging file, whose outcomes are indefinite |
+| Audit: the outcomes of commands | A missing parent directory counts as `not_found` instead of `unknown` | Stricter, after a correction: the first text also matched indefinite outcomes |
+| `test_snapshot_inside_the_tree_shares_the_data_of_unchanged_files` | Added, and deleted when [its fix was undone](bugs/mirror-sends-every-snapshot.md) | As strict as at 6ce9c7e1: the known issue is restored, and `mirror_copies_every_snapshot_in_full` stays |
+| Expected failures `test_distant_sync_succeeds_beside_a_busy_writer`, `test_failback_passes_a_locked_file_that_the_second_site_has_changed`, `test_recovery_undoes_the_rename_of_a_rewritten_directory` | New; they check the exit status or the message | Stricter, after a correction: the first passed after a crash, and the others took any failure for the bug. The first now counts a run of over 100 s as its bug |
 
-Every test that the README's known issues name exists. The review found these problems at 7bddf997:
+Every test that the README's known issues name exists. One issue was deleted too early, and is restored: [its fix](bugs/cold-readers-decode-on-full-links.md) is bounded, so by the code
+more than about 64 readers of a full link still decode. The clause about stripes that are too wide at level 4 was deleted because a model saw such a stripe replaced.
 
-| Where | Problem |
-|---|---|
-| The deleted known issue of `network.host_bandwidth` | [The fix](bugs/cold-readers-decode-on-full-links.md) is bounded, so by the code more than about 64 readers of such a link still decode |
-| `test_distant_sync_succeeds_beside_a_busy_writer` | It passes if `sync` hangs or fails with another message |
-| `test_failback_passes_a_locked_file_that_the_second_site_has_changed`, `test_recovery_undoes_the_rename_of_a_rewritten_directory` | Any failure of the command counts as the expected one |
-| `lossy_server_delays_uploads` | An upload that fails under the packet loss is a harness error, which can fail CI by chance |
+Two new scripts can fail CI by chance with a harness error: `lossy_server_delays_uploads` if an upload fails under its packet loss, and `repair_exceeds_link_cap` if its capture drops a frame or its repair exceeds 150 s.
