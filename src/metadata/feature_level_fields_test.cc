@@ -92,12 +92,14 @@ TEST(FeatureLevelFieldsTest, EveryNewFieldOfACommandIsListed) {
   constexpr int kRelease020FieldCount = 277;
   constexpr int kRelease030FieldCount = 323;
   constexpr int kRelease040FieldCount = 400;
+  constexpr int kRelease050FieldCount = 421;
   EXPECT_EQ(CountFields(proto::ClientCommand::descriptor(), kFeatureLevel1),
             kRelease010ClientFieldCount);
   EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel2), kRelease020FieldCount);
   EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel3), kRelease030FieldCount);
-  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel4), kRelease040FieldCount)
-      << "add the new field to kLevel5FieldNames";
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel4), kRelease040FieldCount);
+  EXPECT_EQ(CountFields(proto::Command::descriptor(), kFeatureLevel5), kRelease050FieldCount)
+      << "level 5 is released, so the new field needs the list of a new level";
 }
 
 }  // namespace

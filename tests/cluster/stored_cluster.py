@@ -21,7 +21,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 # The masters' addresses are part of their state. No other test uses this host.
 HOST = "127.0.10.1"
 # The feature level at which each release starts a cluster, and that of the binary under test.
-RELEASE_LEVELS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.4.0": 4}
+RELEASE_LEVELS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.4.0": 4, "0.5.0": 5}
 MIN_SERVED_FEATURE_LEVEL = 4
 MAX_FEATURE_LEVEL = 5
 

@@ -10,7 +10,8 @@ import json
 import time
 
 from local_cluster import KIB, MIB, CommandLine, wait_until
-from stored_cluster import create_cluster, describe_cluster, generate_periodic_bytes, write_archive
+from stored_cluster import (RELEASE_LEVELS, create_cluster, describe_cluster,
+                            generate_periodic_bytes, write_archive)
 
 HOST = "127.0.10.2"
 KEY_OPTIONS = {"no_purge": ("--no-purge",), "path": ("--path", "/video/projects"),
@@ -68,7 +69,10 @@ def populate_zones(cluster):
     time.sleep(12)
     for index in range(1, COLD_FILE_COUNT):
         cluster.run_command("rm", "--purge", f"/archive/cold/{index}")
-    wait_until(lambda: cluster.get_report("status")["cold"]["stripes"] == 1)
+    if cluster.get_report("status")["feature_level"] == RELEASE_LEVELS["0.4.0"]:
+        wait_until(lambda: cluster.get_report("status")["cold"]["stripes"] == 1)
+    else:
+        cluster.run_command("wait-healthy", "--encoded", "--timeout=3m")
     back_up_masters(cluster)
     description = describe_cluster(cluster) | {"keys": owner.get_report("team", "key", "list",
                                                                         "video")}

@@ -15,10 +15,14 @@ from test_server_quorum import start_nodes_except
 
 requires_migration = pytest.mark.parametrize("stored_cluster", ["0.1.0", "0.2.0", "0.3.0"],
                                              indirect=True)
+requires_raise = pytest.mark.parametrize(
+    "stored_cluster", [release for release, level in RELEASE_LEVELS.items()
+                       if level < MAX_FEATURE_LEVEL], indirect=True)
 
 
 @pytest.fixture(params=RELEASE_LEVELS)
 def stored_cluster(request, cluster):
+    cluster.stored_level = RELEASE_LEVELS[request.param]
     with unpack_cluster(cluster, request.param, HOST):
         yield cluster
 
@@ -66,6 +70,7 @@ def test_snapshot_log_and_replicas_open_whole(stored_cluster):
     verify_cluster(stored_cluster, "cluster.json", ["early", "late"])
 
 
+@requires_raise
 def test_level_is_raised_once_every_server_is_known(stored_cluster):
     # Three restarted masters elect a leader only together.
     start_nodes_except(stored_cluster, stored_cluster.get_nodes(name="chunkserver3"))
@@ -127,7 +132,8 @@ def test_backup_restores_whole(stored_cluster):
     stored_cluster.run_command("master-state", "restore", stored_cluster.directory / "backup",
                                "--config", masters[0].config_file)
     start_nodes_except(stored_cluster, [])
-    wait_until(lambda: get_feature_level(stored_cluster) == MIN_SERVED_FEATURE_LEVEL)
+    expected_level = max(stored_cluster.stored_level, MIN_SERVED_FEATURE_LEVEL)
+    wait_until(lambda: get_feature_level(stored_cluster) == expected_level)
     wait_until(lambda: stored_cluster.get_report("status")["freeze_reason"])
     kill_nodes(stored_cluster)
     start_restored_cluster(stored_cluster)

@@ -1,4 +1,4 @@
-"""Zones, stripes, keys and a mirror of 0.4.0 must keep working. stored_zones.py writes them."""
+"""Zones, stripes, keys and a mirror of a release must keep working. stored_zones.py writes them."""
 
 import json
 
@@ -13,12 +13,14 @@ from test_master_recovery import empty_data_directories, start_restored_cluster
 from test_parity import destroy_servers
 from test_stored_cluster import assert_contains
 
-FEATURE_LEVELS = pytest.mark.parametrize("level", [MIN_SERVED_FEATURE_LEVEL, MAX_FEATURE_LEVEL])
+FEATURE_LEVELS = pytest.mark.parametrize("stored_cluster, level", [
+    ("0.4.0", MIN_SERVED_FEATURE_LEVEL), ("0.4.0", MAX_FEATURE_LEVEL),
+    ("0.5.0", MAX_FEATURE_LEVEL)], indirect=["stored_cluster"])
 
 
-@pytest.fixture
-def stored_cluster(cluster):
-    with unpack_cluster(cluster, "0.4.0-zones", HOST):
+@pytest.fixture(params=["0.4.0", "0.5.0"])
+def stored_cluster(request, cluster):
+    with unpack_cluster(cluster, f"{request.param}-zones", HOST):
         yield cluster
 
 
