@@ -4,6 +4,7 @@ Five racks of one server on 100 Mbit/s links with BBR. Three of five chains incl
 loss begins anew for each upload. `control` drops no packets.
 """
 
+import math
 import time
 
 from shaped_lab import IS_CONTROL, MIB, IdleMeter, Lab, run_reproduction, wait_until
@@ -14,9 +15,13 @@ MAX_DELAY_SECONDS = 5
 
 
 def measure_upload_seconds(lab, path):
+    """An upload that reaches its timeout takes infinitely long."""
     source = lab.create_source(16 * MIB)
     start_time = time.monotonic()
-    lab.run_command("put", source, path)
+    result = lab.try_command("put", source, path)
+    if b"no progress within timeout" in result.stderr:
+        return math.inf
+    assert result.returncode == 0, result.stderr
     return time.monotonic() - start_time
 
 
@@ -27,6 +32,7 @@ def check_promise(directory):
     lab.start_cluster()
     idle_meter = IdleMeter()
     max_seconds = measure_upload_seconds(lab, "/normal") + MAX_DELAY_SECONDS
+    assert math.isfinite(max_seconds)
     for index in range(UPLOAD_COUNT):
         lab.degrade_link("r5h1", f"numgen random mod 100 < {LOSS_PERCENT}")
         seconds = measure_upload_seconds(lab, f"/file{index}")
