@@ -28,3 +28,19 @@ Six bugs were reproduced; one that is still open has a row and an expected failu
 | With masters before 0.3.0, `fsck` fails if the path changes | No bug. They cannot list the moves, and the error says so |
 | A team can find out whether another team's name exists | No bug. It reaches no file, and a grant must name its team |
 | A sector with foreign content in the last record of a majority stops the cluster | No bug. The disk is outside the fault model, and that record could have been acknowledged |
+
+## The contradictions of the manual of 0.4.0
+
+A model that did not write the code listed these as X1 to X37. A model that did judged them for 0.5.0, by reading.
+
+| Ids | Subject | State in 0.5.0 |
+|---|---|---|
+| X1, X5, X7, X34 | The repair cap and bound, slow peers, equal shares, pauses beside a silent rack | Partly fixed. **The rest are open bugs,** which the README lists |
+| X2, X3, X23 | Wrong answers of a stopped mount, and the completeness of the known issues | **Open bugs,** which the README and the guarantees now name |
+| X8 | Safety and clocks | Backups and undeletions are ordered by the log. The trash, locks, tokens and restore epochs still use dates |
+| X9, X37 | The conditions of the headline figures | The main job also runs with committed stripes. The page says that scrubbing is postponed, and that Ceph's loads are upper bounds |
+| X10, X21, X24 to X27, X33, X35 | Figures and sentences that disagreed | Corrected |
+| X28, X29 | Five masters in three zones; the example topology | `init` refuses the first, and the example has three equal zones |
+| X30, X32 | `fsck --deep` and parity; the removal of copies | The first is fixed, and the second sentence is gone |
+| X31 | A stripe without margin | **Remains:** `status` calls its absent chunks unavailable, which is true of reads, and `fsck` recoverable, which is true of the rebuild |
+| X36 | What a `--no-purge` key leaves in the trash | Level 5 also records its renames and the properties of directories. One case is a known issue |

@@ -53,3 +53,14 @@ Both runs, of 91fa47cf or a few commits later, installed it with `apt` on a mini
   A first attempt, with six teams and files of 6 MiB, timed out; the emulated processor was saturated.
 
 The page lacked the installation of `cryptsetup`, the creation of the key and the mount point, and ran `rackfs init` before anything had installed it.
+
+## The scripts of 0.2.0 on 0.5.0
+
+Of 190 commands, 186 passed unchanged on 03908fe2 or a commit shortly after it, on a shared machine at load averages of 15 to 150.
+
+| The others | Result |
+|---|---|
+| The cap with packet loss | [A regression](bugs/link-checks-exceed-the-cap.md). It passes since the fix, except without idle CPU |
+| An unreadable sector | Needs the wait of 180 s from the table above |
+| An alert for a second cluster | Needs a Prometheus server |
+| A suspended `put` of 0.1.0 | Reads the result with that client, which is refused. `test_suspended_put_of_0_1_0_does_not_change_what_its_repetition_published` replaces it |
