@@ -23,3 +23,6 @@ A server with a disk that was reconciled in this epoch may die again, because th
 
 **Third fix.** Another model let the known racks report first, and stopped four of them later. Between the new epoch and its confirmation, the leader stamps every server, so the new racks had a stamp, registered and voted.
 No unknown server registers in that state now. The second case of `test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore` failed before.
+
+**Fourth fix.** That model then repeated the restore after an acceptance that had failed. The new racks kept the stamp of that attempt, and registered during the next freeze. An unknown server now gets no stamp before the confirmation.
+Its script passes; the third case of the test has that sequence.

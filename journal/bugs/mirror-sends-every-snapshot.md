@@ -15,3 +15,5 @@
 
 **Undone.** That last case was a new wrong answer: `sync` exited with 0 and left a new file unreadable, although its source was intact. The attempt had also gained only bandwidth and disk space. The copy is writable, so the quota
 still counted it in full, and `mirror_copies_every_snapshot_in_full` still failed. `test_copy_of_a_snapshot_shares_no_unnoticed_damage` keeps that case.
+
+The undoing dropped one line too many, so that a killed run sent a rotated file from its start. A model that tested it found that; see `test_killed_run_resumes_a_rotated_file`.

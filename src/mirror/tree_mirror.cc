@@ -169,6 +169,8 @@ class MirrorPass {
         for (const PlannedFile& planned : plan.files) {
           const FileInfo file = *source.FindFile(planned.path);
           used_names->insert(copier.GetStagingName(file, planned.prefix.length));
+          if (!planned.prefix.is_certain || planned.stages_base)
+            used_names->insert(copier.GetStagingName(file, 0));
         }
       }
       return !used_names->contains(name);

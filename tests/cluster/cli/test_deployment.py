@@ -169,9 +169,10 @@ def test_masters_on_new_hosts_hear_a_chunkserver_that_the_backup_lacks(deployed_
     wait_until(lambda: count_live_servers() == expected_count)
 
 
-@pytest.mark.parametrize("stops_racks_during_freeze", [False, True])
-def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_cluster,
-                                                                      stops_racks_during_freeze):
+@pytest.mark.parametrize("stops_racks_during_freeze, restore_count",
+                         [(False, 1), (True, 1), (True, 2)])
+def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(
+        deployed_cluster, stops_racks_during_freeze, restore_count):
     cluster = deployed_cluster
     cluster.write_file("/file", b"content")
     backup_path = cluster.directory / "backup"
@@ -185,20 +186,30 @@ def test_new_chunkservers_do_not_vote_for_the_acceptance_of_a_restore(deployed_c
     for number in 5, 6:
         cluster.racks[f"rack{number}"] = [f"{network}{number}"]
     cluster.apply_topology()
-    for name in cluster.masters:
-        node = cluster.nodes[name]
-        shutil.rmtree(node.data_directory)
-        Path(node.data_directory).mkdir()
-        action = ("master-state", "restore", backup_path) if name == "master1" else ("format",)
-        cluster.run_command(*action, "--config", node.config_file)
-        cluster.start_node(name)
-    wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+
+    def restore_masters():
+        for name in cluster.masters:
+            node = cluster.nodes[name]
+            shutil.rmtree(node.data_directory)
+            Path(node.data_directory).mkdir()
+            is_seed = name == "master1"
+            action = ("master-state", "restore", backup_path) if is_seed else ("format",)
+            cluster.run_command(*action, "--config", node.config_file)
+            cluster.start_node(name)
+        wait_until(lambda: cluster.get_report("status")["freeze_reason"])
+
+    restore_masters()
     if stops_racks_during_freeze:
         wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 4)
         for name in lost_names:
             cluster.stop_node(name)
 
     assert cluster.try_command("accept-restore", "--timeout=6s").returncode != 0
+    for _ in range(restore_count - 1):
+        for name in cluster.masters:
+            cluster.stop_node(name)
+        restore_masters()
+        assert cluster.try_command("accept-restore", "--timeout=6s").returncode != 0
 
     cluster.run_command("accept-restore", "--without-quorum")
     wait_until(lambda: cluster.get_report("status")["chunkservers"]["live"] == 4)

@@ -392,6 +392,22 @@ def test_killed_run_shows_no_partial_file_and_is_resumed(mirror):
     assert get_staged_bytes() == 0
 
 
+def test_killed_run_resumes_a_rotated_file(mirror):
+    mirror.write_source_files({"log": generate_bytes(MIB)})
+    mirror.run_sync()
+    for seed in range(3):
+        mirror.change_source("append", "-", "./log", stdin=generate_bytes(60 * MIB, seed))
+    mirror.change_source("mv", "./log", "./log.1")
+    mirror.write_source_files({"log": b"new"})
+
+    with mirror.source.start_command(*mirror.arguments, "--bwlimit=30MB/s") as process:
+        wait_until(lambda: any(upload["size"] > MIB for upload in mirror.list_uploads()))
+        process.kill()
+
+    assert mirror.run_sync()["copied_bytes"] < 180 * MIB
+    mirror.check_equal_trees()
+
+
 def test_concurrent_runs_end_with_equal_trees(mirror):
     for number in range(5):
         mirror.write_source_files({f"{index}/{number % 2}": generate_bytes(200 * KIB, number)

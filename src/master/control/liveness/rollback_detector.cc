@@ -97,7 +97,11 @@ bool RollbackDetector::CheckHeartbeat(const proto::Heartbeat& heartbeat) {
   const bool is_trusted =
       CheckStamp(heartbeat) || (!state.GetFreezeReason().empty() &&
                                 heartbeat.highest_stamp().history_id() == state.GetHistoryId());
-  if (is_trusted && context_.IsActive()) {
+  // A stamp would let a new server register during a later freeze, and vote for its acceptance.
+  const bool may_be_stamped =
+      context_.AllowsChanges() || context_.GetRestoreState() == RestoreState::kMigrating ||
+      FindKnownServer(state.GetServers(), heartbeat) || !HasUsedServer(state);
+  if (is_trusted && may_be_stamped && context_.IsActive()) {
     context_.liveness.GetReceiver().AddStampRecipient(heartbeat);
   }
   return is_trusted;
