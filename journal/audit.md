@@ -258,3 +258,15 @@ Other work had raised the load average to over 210 on 32 cores, and none of this
 | N126 | Five downloads of the mirror, and timeouts were not reported | Every attempt is recorded. A hang fails the check, and so does an error more than 15 s after a restart at the destination |
 | N126 | 40 s for every operation | For the library and the command line, 5 s plus the client's own timeout: once for a change of the namespace, twice for such a command, and four times with data. S3, mounts and bursts keep 40 s, because each operation is several calls. N43 is still open, and has an expected failure |
 | N126 | 180 s for a repair | Stays, and the report prints the longest wait. The bound needs the configured bandwidths and idle CPU. Here a rack's servers share one disk image behind FUSE, all racks share one disk, and further faults overlap the repair. `tests/testbed/test_repair_pacing.py` checks the bound on shaped links |
+
+## The run for 0.5.0
+
+`--duration 30m --seed 2028` on 6db969db had 230,512 operations. **30 checks passed and five failed.** No check of durability, content, linearizability, keys or mirrors failed.
+A full CI run and 5,000 simulation seeds shared the machine, at a load average of 36 to 170. There was no time to repeat it on an idle one, and the explanations come from the times of the violations.
+
+| Check | Violations | Likely explanation |
+|---|---|---|
+| `no_false_death`, `no_hang` | One; three commands of 5 to 13 s | All are within the two minutes after CI had started its tests, in which a server of one of those tests also stalled for 20 s |
+| `documented_errors` | 1,676 | The four that were read are refusals for lack of space, from minute 24 on: only two racks were writable. Why the cluster filled was not traced |
+| `margins` | 34 | Three of the four that were read lost their standard stripe after that, which is a known issue of a full cluster. The fourth is [a move](bugs/moves-lower-a-margin-by-one.md) |
+| `slow_server` | One | A `put --overwrite` was refused because others may have created and removed its path. That is unrelated to the slow server |

@@ -38,3 +38,20 @@ The write on the mount and `cat` were slower in all three pairs, by 3 to 11% and
 | Repair / bound, s | 80/85, 77/84, 75/82 | **86/85, 87/85**, 82/83 |
 
 The last row was [a regression](bugs/paced-plan-misses-the-bound-on-dense-servers.md).
+
+### After the fix
+
+| Repair / bound, s | 0.4.0 | With the fix | Without it |
+|---|---|---|---|
+| 2b402e90, after the runs of the next section | **86/84**, 79/84, 77/83 | 83/84, **95/83, 130/84** | |
+| CPU wait, s | 886, 13, 20 | 46, 16, 70 | |
+| 6db969db, with `--transfers 1:100` | 82/85, 79/85, 78/85 | 79/84, 81/84, **86/84** | 82/85, 83/85, 84/84 |
+| CPU wait, s | 3, 3, 4 | 4, 14, 76 for both | |
+
+The first series suggested that the fix did harm, so the second also ran that commit without its progress checks. The fix gained 3 and 2 s, and lost 2 s in the contended run, so it stays.
+**The repairs of 95 and 130 s are unexplained.** The second also refused 190 requests. Their length suggests copies that started again, but no log was kept. 2b402e90 still checked the links of every late copy, which 6db969db does not.
+
+## The main job with committed stripes
+
+[The manual](../docs/performance.md#with-committed-stripes) has the runs of 2b402e90. It met every limit in three of six, and 0.4.0 in one of six, two of which were on a contended host.
+Its one miss of the bound was the run without a plan, as its peak share of a link shows. Its chunkservers used 7.8 to 10.1 s of CPU time for each GiB, against 7.4 to 8.6 s.

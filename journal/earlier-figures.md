@@ -83,3 +83,30 @@ Both versions scrubbed, but the emulation is harsher for 0.1.0.
 - 200 uploads abandoned 2 of 800 chunks without a fault.
 - On [untuned hardware](untuned-hardware.md) (450b585), 16 readers on flash were 17–19% slower than with 0.1.0, and the main job had a p99 over 1 s from 30 ms away.
 - On one machine, reads of 0.1.0 were [slower than those of SeaweedFS's blob store](performance-0.1.0.md).
+
+## The main job with committed stripes on 339857cd
+
+[These runs](bugs/planned-repair-takes-the-disk-time-of-clients.md#real-processes) alternate 0.4.0 and 339857cd on 32 cores, with the seeds N and N + 3 side by side. Each cell has 0.4.0 first.
+
+| 540 MB/s offered during repair | Seed 1 | Seed 2 | Seed 3 | Seed 4 | Seed 5 | Seed 6 |
+|---|---|---|---|---|---|---|
+| CPU wait, s | 12; 12 | 22; 62 | 255; 107 | 12; 12 | 22; 62 | 255; 107 |
+| p99, ms | 938; 849 | 973; **1,157** | 908; 836 | 912; 868 | 852; 875 | 965; 860 |
+| Longest wait, s | 1.47; 1.57 | **2.25**; **2.90** | **2.02**; 1.66 | 1.91; 1.60 | 1.61; 1.91 | 1.84; 1.55 |
+| Refused requests | 0; 0 | 0; **72** | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Repair time / bound, s | 100/106; 102/105 | 105/107; 104/109 | 105/105; 100/105 | **112/109**; 101/107 | **111/110**; 99/105 | 98/102; 98/103 |
+
+0.4.0 met every limit in two runs of six, and 339857cd in five. Its one miss is worse for the clients than any of 0.4.0. Its chunkservers used 7.7 to 10.1 s of CPU for each GiB, against 7.6 to 8.5 s.
+
+## Dense servers with 0.4.0
+
+[The runs](main-job-scenarios.md#dense-servers-and-overload) of `--scenario dense` (849c01a0) alternated with Ceph's, which had no rack loss. The CPU wait was 5 to 61 s, and 3 to 128 s for Ceph.
+
+| Dense servers, MB/s | rackfs | Ceph | Target |
+|---|---|---|---|
+| 32 writers | 1,726 (1,686–1,753) | 1,130 (1,051–1,137) | 1,650 |
+| 64 readers, until the last has ended | 4,276 (**3,801**–4,405) | 4,197 (3,828–4,761) | 4,200 |
+| 64 readers, steady rate | 5,406 (5,396–5,555) | 4,411 (3,817–5,334) | |
+| Main job during a repair, 1,900 offered | 1,898 (1,881–1,903), at a p99 of 488 (483–494) ms | | 1,900 offered |
+
+That main job had no refusal. Its repairs took 74 to 78 s of a bound of 85, and 23.4% of the busiest link.

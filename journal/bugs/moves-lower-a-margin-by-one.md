@@ -16,3 +16,5 @@
 **Not fixed.** It was found after the last changes of the release.
 
 **Test.** The expected failure `simulated_faults_keep_every_margin`.
+
+On 6db969db, three of 400 further seeds failed in the same way, one of them at the replacement of a standard stripe (`parity` 1301137). The audit saw one such move on real processes.

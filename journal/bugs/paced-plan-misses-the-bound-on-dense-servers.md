@@ -17,3 +17,5 @@ more rate only after its nominal end. The three plans were late by 4.4, 6.4 and 
 With pauses of an eighth, 2 of 18 still missed the bound; I assume that their busiest disk had no cap left.
 
 **Cost.** Up to seven small requests for each copy of a plan.
+
+**Still open.** [Three of six later runs](../cost-of-0.5.0.md#after-the-fix) missed the bound, two of them by far. The cause is unknown.

@@ -48,7 +48,7 @@ Six seeds of 4933d645, which had the last row of the table, alternated with 0.4.
 **So the regression is not shown to be gone.** The plans still ended 9 to 11 s before their bound. I then raised the quarter of a copy time to 0.7, which by arithmetic gives about 141 MB/s.
 The run without a plan confirms that the CPU time is that of the plan's small fetches. Longer fetches would lose more of each one-second window, which the test of N82 cannot afford.
 
-[The same seeds](../../docs/performance.md#with-committed-stripes) then ran on 339857cd, which also has the handling of slow peers. It repaired at 137 to 141 MB/s, and ended 3 to 6 s before the bound.
+[The same seeds](../earlier-figures.md#the-main-job-with-committed-stripes-on-339857cd) then ran on 339857cd, which also has the handling of slow peers. It repaired at 137 to 141 MB/s, and ended 3 to 6 s before the bound.
 Its median was 204 to 215 ms against 216 to 271, and its p99 was lower in four runs. Seed 2 again had a p99 above 1 s, and 72 refusals; that run was not traced.
 Over both series, three of twelve runs refused requests, against one of twelve with 0.4.0.
 
